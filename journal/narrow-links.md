@@ -62,16 +62,34 @@ Two runs of the final build had these worst seconds, against prizes of 20 and 26
 
 Its one run with cuts had disturbed cores, and prizes of 98 ms without a fault. They took 119 ms with one direction cut, and 188 with both.
 
-**The shared stream is not what misses the target at 30%.** It sets the length of the first 2 to 3 s, in which wins wait behind the statistics that were accepted before the first pause.
-After that, the hub's backlog stays under 10 kB. The link still drops 5 to 90 packets a second, each of which costs a block without parity a round trip, and without any drop the queue itself reaches about 100 ms.
-Separate streams would share that queue. The next step is to pace the first hub below the measured capacity, and to keep parity when that fits.
+## Pacing
+
+At 30%, the hub's backlog stayed short after the first 2 to 3 s, so the [shared stream](separate-streams-decision.md) was not what missed the target. The link still dropped 5 to 90 packets a second, and each cost a block without parity a round trip.
+A log of every round of every connection showed these causes. Each row includes the earlier changes, and has the worst second from 3 s after the limit, as prize; seal.
+
+| Cause | Change | 30% | 60%, after a link of 30% |
+|---|---|---|---|
+| | None, two runs | 229; 393 and 221; 459 | 78; 229 and 59; 172 |
+| QUIC paces a quarter above its window's rate, in bursts of ten packets. | A limited connection is paced at that rate. | 213; 393 | |
+| `quinn` reads its clock before its socket. One preemption lowered the base round trip from 80 to 69 ms, which looked like a queue for good. The losses from before a decrease caused a second one. | The controller reads the clock itself, and ignores those losses. Yielding repair grows by at most 15% a round. | 221; 377 | 53; 188 |
+| Each replica sent a peer 20 kB of sampled keys every second, on the control lane. That is half of the link's queue. | No such check crosses a narrow link. | 78; 238 and 74; 221 | |
+| The delay of a busy CPU [kept a widened link limited](bugs/narrow_link_refuses_only_statistics.md). | A limited hub subtracts twice the typical step between its round trips, beyond 8 ms. | 70; 197 and **180; 393** | 61; 205 and **311; 442** |
+| My window allowed 1.5 times the paced rate, so a probe overflowed the queue before its delay showed. A second copy without parity filled the link. | The window has only the slack of that CPU delay and of the way back. A second copy halves its rate, and grows half as fast. | **61; 197 and 70; 197** | **55; 172 and 43; 172** |
+
+Without a limit, the worst seconds of these runs had 26 to 49 ms for prizes and 127 to 172 for seals, and those of the last row 39 and 147. Against a typical second of 25 and 135, that row adds at most 45 and 62 ms.
+It refused about 37% of the updates at 30%, all statistics, and none at 60%. The first and the fifth row alternated. The others ran one after another, on cores that no other work used.
+
+My guess that pacing alone would suffice was wrong: it gained nothing until the other senders' bursts were gone. The sampled keys had looked like overflows of the hub's own.
+
+A cut link added 29 ms to prizes and 82 to seals, of which the detour has 20 and 40, in one run at 60,000 updates/s. Its nine replicas used 6 of the 8 cores, and the cut makes two members of each region write a checkpoint, so that run cannot resolve the remaining 12 ms above the target.
 
 ## What remains
 
-- On busy cores, a narrow link [can still collapse](bugs/narrow_link_refuses_only_statistics.md).
-- The changes were measured only in groups, because each run takes a minute of idle cores.
+- On busy cores, a narrow link [refuses more than it must](bugs/narrow_link_refuses_only_statistics.md).
+- **With three regions, and every link to one of them at 30%, prizes stay 1.2 to 2.9 s late,** against up to 7 s before pacing (one run each). The hubs first try a detour, whose relay sends its last 2 s of frames into a full link. Three connections then shared 375 kB/s, each at
+  the minimum live rate of 170 kB/s, and lost a third of their packets. Frames of a detour should yield to the region's own, and the minimum should fall under loss.
+- The fetches of the first second repeat 4,000 to 9,000 batches that the hub still delivers. They take about an eighth of the link for 7 s, at the cost of statistics.
 - On a link that refuses statistics, repair keeps only about 35 kB/s for each connection. A gap that no retransmission fills, as after the crash of a hub, then delays wins for a long time. Repair that a gap needs should displace statistics.
-- A link of 60% no longer collapses, but two runs of four had one or two seconds with a lost block, and prizes a round trip late.
-- If a working detour becomes narrow, frames can be dropped on both paths. In the simulator, results were then over 0.5 s late 5 s later.
+- If a working detour becomes narrow, the direct link still has a backlog of 1 s. In the simulator, no frame was lost, but with nearly no room beside the results, those were over 0.5 s late for 5 to 6 s.
 - A hub that sends under about 300 kB/s never limits its window, and TCP reports no backlog. Neither refuses statistics.
 - The control lane of a learner stays on TCP unless its peer uses QUIC, or a repair runs beside it. Origins and their contacts still pay: in two idle regions of 16, the quietest peer thread used 10 ms/s against 16 before and 7 in 0.5.0, and the median one 21 against 22 and 12.

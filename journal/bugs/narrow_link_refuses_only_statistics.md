@@ -1,31 +1,29 @@
-# A narrow link collapses while its replicas are short of CPU (open)
+# A narrow link collapsed while its replicas were short of CPU (partly open)
 
-**Symptom.** The script limits a link to half of the offered load. On busy cores, a result from 10 s later was not final in the other region within 3 s.
-In one trace, the oldest round had waited for 10 s when the link was widened. No result was refused, no answer was wrong, and the refusals always ended.
+**Symptom.** The script limits a link to half of the offered load. With two to six copies on three busy cores, 4 of 44 runs had a result that was not final in the other region within 3 s.
+In one trace, the oldest round had waited for 10 s. No result was refused, and no answer was wrong.
 
-**Reproduction.** Two to six copies of the script shared three cores, on a machine with a load average of 55 to 100.
-In the first 20 runs, 3 had the late result. In 24 more, always with six copies, 3 failed: they refused nothing, and one of them had the late result.
-There the client was short of CPU too, and offered less than the link's rate, although the hubs add parity and a second copy to it.
+**Cause.** The hub itself overflowed the link, with up to ten times what it delivered.
 
-**Cause.** The metrics of one failed run, and a log of every round of `CongestionControl` in another, show these steps.
+| Step | Fix |
+|---|---|
+| An interval of 60 ms between acknowledgements counted as a pause, which suspended the decrease of the window for whole rounds. An idle sender has such intervals too. | A pause is a step in the round trip, and excuses only the loss that is reported with it. An overflow behind a queue between the pauses limits the window. |
+| The hub opened connections to other relays, each with an open window. | Every connection of the region's hubs and origins starts from the capacity in the hub's report. |
+| A connection that delivered little counted as too slow to have caused the queue, even with 4,384 kB lost in a round. | It is judged by its sent bytes. |
+| After nine congested rounds, a full queue passed for a longer route, and the window reopened. | A window that was decreased for loss is not restored. |
 
-1. An interval of 60 ms between acknowledgements counts as a pause, which suspends the decrease of a live window for up to nine rounds. A busy CPU causes such intervals, and heavy loss probably does too. The window stayed open at 80 to 90% loss.
-2. The hub opened connections to other relays, each with an open window.
-3. Each connection then delivered so little that it counted as too slow to have caused the queue. One kept its open window in a round with 64 kB acknowledged and 4,384 kB lost.
-4. After nine congested rounds, the first round without excess loss takes the full queue for a longer route. A round under 64 KiB never has excess loss. The base round trip rose from 87 to 125 ms, and the window reopened.
-5. The hub reports no backlog while its window is open, so the origins accept statistics. The gaps go to repair, which yields at about 25 kB/s for each connection.
+**Fixes that failed.**
 
-The script is right to fail: the hub itself overflows the link, with up to ten times what it delivers.
+| Attempt | Result |
+|---|---|
+| Limiting the window despite a pause, without marking the path as narrow | 18 of 24 runs failed, because the hub reported no backlog. |
+| The fixes above alone | No result was late, but in 4 of 12 runs the refusals continued for 30 s after the link was widened. The delay of the CPU looked like a queue, and is now [subtracted](../narrow-links.md#pacing). |
+| That too | 2 of 6. The backlog of each burst kept the link marked as narrow, and the hub took the capacity from its own report again. A short backlog on a link that is half idle no longer counts. |
 
-**A fix that failed.** `experiments/decrease-window-despite-pauses.patch` limits an open window after two congested rounds with excess loss behind a queue, despite a pause. It also accepts no longer route in a round that overflowed.
-Three copies of each build ran at the same time on the same three cores, eight times each.
+**Result.** In 48 runs with six copies on three cores, at load averages of 65 to 250, no result was late, and the refusals always ended.
+Six replicas that had 0.6 to 1.1 cores of the 5 that they needed refused over a million updates on a wide link, and none as `narrow_link`.
 
-| Build | Failed runs | With a late result | Without any refusal |
-|---|---|---|---|
-| Unchanged | 3 of 24 | 1 | 3 |
-| Patched | 18 of 24 | 9 | 18 |
+**Open.** Three of those 48 runs failed, because they refused nothing. Their client waits for each reply, and had offered at most a fifth of the link's rate, so that was right. The script stays an expected failure until it has a load that does not wait.
+With so little CPU, a hub also refuses more than it must: its timers are late, so it sent a quarter to a half of the link's rate.
 
-The likely reason, which was not traced: `is_narrow` is set only in a round without a pause. The patch therefore limits the window of a path that never reports its backlog.
-
-**Next steps.** Add a narrow path with pauses to `crates/datagram/tests/congestion.rs`. Judge a slow sender by its sent bytes, and let a new connection start from the window of the one that it replaces.
-A fix must keep [replicas without CPU](../narrow-links.md#refusing-statistics) from refusing updates as `narrow_link` on a wide link, so it needs that measurement and those of `benchmarks/measure_network.py`.
+**Tests.** `limits/narrow_link_refuses_only_statistics`, and the last three tests of `crates/datagram/tests/congestion.rs`, of which each failed before its fix.
