@@ -20,6 +20,8 @@ use tokio::sync::oneshot;
 
 use super::Ticket;
 use super::controller::{FixedWindow, SharedController};
+pub(super) use super::site_congestion::CongestionLevel;
+use super::site_congestion::SiteCongestion;
 use crate::peer::Transport;
 use crate::peer::frame::build_error;
 use crate::security::{PeerCertificate, PeerTls, format_peer_name};
@@ -40,8 +42,6 @@ const MTU_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// They bound the memory for first packets whose ticket has not been checked yet.
 const MAX_INCOMING_COUNT: usize = 256;
 const INCOMING_BUFFER_BYTES: u64 = 16 << 10;
-/// How long a site counts as congested after a connection has reported that.
-const CONGESTION_DURATION: Duration = Duration::from_secs(5);
 
 type Offers = Arc<Mutex<HashMap<Ticket, oneshot::Sender<Incoming>>>>;
 
@@ -54,17 +54,7 @@ pub(in crate::peer) struct QuicEndpoint {
     public_tls: Mutex<Option<PeerTls>>,
     /// The peers from which a connection has been accepted.
     dialers: Mutex<HashSet<ReplicaId>>,
-    /// By site and level.
-    congestion_times: Mutex<HashMap<String, [Option<Instant>; 2]>>,
-}
-
-/// What live data has recently met on the path to a site.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum CongestionLevel {
-    /// A standing queue, which can also be a busy CPU. Repair leaves TCP, and keeps a useful rate.
-    Queue,
-    /// Repair yields fully.
-    Overflow,
+    congestion_by_site: Mutex<HashMap<String, SiteCongestion>>,
 }
 
 /// Admits one connection until it is dropped.
@@ -89,7 +79,7 @@ impl QuicEndpoint {
             offers: Offers::default(),
             public_tls: Mutex::default(),
             dialers: Mutex::default(),
-            congestion_times: Mutex::default(),
+            congestion_by_site: Mutex::default(),
         }
     }
 
@@ -107,16 +97,11 @@ impl QuicEndpoint {
     }
 
     pub(super) fn record_level(&self, site: &str, level: CongestionLevel) {
-        self.congestion_times.lock().unwrap().entry(site.to_owned()).or_default()[level as usize] =
-            Some(Instant::now());
+        self.congestion_by_site.lock().unwrap().entry(site.to_owned()).or_default().record_level(Instant::now(), level);
     }
 
-    /// Returns the highest level of the last `CONGESTION_DURATION`.
     pub(super) fn find_congestion(&self, site: &str) -> Option<CongestionLevel> {
-        let times = *self.congestion_times.lock().unwrap().get(site)?;
-        let is_recent =
-            |&level: &CongestionLevel| times[level as usize].is_some_and(|time| time.elapsed() < CONGESTION_DURATION);
-        [CongestionLevel::Overflow, CongestionLevel::Queue].into_iter().find(is_recent)
+        self.congestion_by_site.lock().unwrap().get(site)?.find_level(Instant::now())
     }
 
     /// Returns the current certificates.

@@ -13,6 +13,7 @@ mod endpoint;
 mod inbound;
 mod outbound;
 mod queue;
+mod site_congestion;
 mod status;
 
 use std::time::Duration;
