@@ -10,6 +10,7 @@ mod handshake;
 mod inbound;
 mod outbound;
 mod quic;
+mod repair_window;
 mod sender;
 #[cfg(test)]
 mod tests;
@@ -55,9 +56,9 @@ fn get_handshake_limit(member_count: usize) -> usize {
     32 + LANES.len() * member_count
 }
 
-/// Returns the most descriptors that the transport uses. An outbound connection takes one, and an inbound one two.
+/// Returns the most descriptors that the transport uses. A connection takes two, or one if it is outbound and not for repair.
 pub(crate) fn count_peer_descriptors(member_count: usize) -> usize {
-    get_handshake_limit(member_count) + 3 * (LANES.len() + ROTATION_LENGTH - 1) * member_count
+    get_handshake_limit(member_count) + (3 * (LANES.len() + ROTATION_LENGTH - 1) + 1) * member_count
 }
 
 /// State shared by all peer connections.
@@ -80,6 +81,7 @@ pub(crate) struct Transport {
     uses_bbr: AtomicBool,
     /// `None` if this replica uses only TCP.
     quic: Option<quic::QuicEndpoint>,
+    repair_window: repair_window::RepairWindow,
     alarms: Mutex<Alarms>,
     engine: Arc<EngineHandle>,
     pub security: Arc<Security>,
@@ -119,6 +121,7 @@ impl Transport {
             started_at: Instant::now(),
             uses_bbr: AtomicBool::new(false),
             quic: None,
+            repair_window: Default::default(),
             alarms: Mutex::default(),
             engine,
             security,
