@@ -8,6 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::broadcast::grid::{ForwarderRating, Grid, HUB_COUNT};
 use crate::clock::{MILLISECOND, Micros};
 use crate::failure_detection::detector::{FailureDetector, MemberReport};
+use crate::failure_detection::heal_period::HealPeriod;
 use crate::failure_detection::health::{Health, PeerStatus};
 use crate::failure_detection::overload::OverloadEstimate;
 use crate::failure_detection::readiness::ServiceLevel;
@@ -55,6 +56,7 @@ pub(crate) struct ClusterView {
     pub detector: FailureDetector,
     pub shutdown_records: HeldShutdownRecords,
     pub overload: OverloadEstimate,
+    pub heal: HealPeriod,
 }
 
 impl ClusterView {

@@ -140,7 +140,7 @@ impl Closer {
         let lagging_count = counted.filter(|(_, bounds)| bounds.meet(expected) != expected).count();
         let member_count = view.membership.get_region_members(view.region).len();
         let old = self.find_expectation(view.now, get_lag_timeout(view, get_long_lag_timeout(view)) + 2 * distance);
-        if view.overload.is_region_congested() {
+        if view.overload.is_region_congested() || view.heal.is_catching_up(view.now) {
             old
         } else if lagging_count > member_count.div_ceil(16) {
             // The origins of a failure group that has lost power are still closed early, because they are silent.
@@ -318,10 +318,11 @@ impl Closer {
     }
 }
 
-/// While another region lags, the members of this one get its entries unevenly. A global watermark below that of this replica
-/// is then no fault of its origin, and a successor would have the same.
+/// While another region lags, and after a heal, the members of this one get its entries unevenly. A global watermark below that
+/// of this replica is then no fault of its origin, and a successor would have the same.
 fn excuse_remote_lag(view: &ClusterView, mut expected: Expectation) -> Expectation {
-    if is_remote_lagging(view, Scope::BOTH.map(|scope| view.get_watermark(scope))) {
+    if is_remote_lagging(view, Scope::BOTH.map(|scope| view.get_watermark(scope))) || view.heal.is_recovering(view.now)
+    {
         expected.bounds[Scope::Global.get_index()].watermark = 0;
     }
     expected

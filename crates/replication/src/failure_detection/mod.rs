@@ -1,6 +1,7 @@
 //! Probes peers, and derives from their replies which replicas are live, healthy and ready.
 
 pub(crate) mod detector;
+pub(crate) mod heal_period;
 pub(crate) mod health;
 pub(crate) mod member_changes;
 pub(crate) mod member_monitor;

@@ -1,7 +1,7 @@
 //! Decides whether a load balancer should send traffic to this replica.
 //!
 //! An impaired replica leaves only while half of the reachable replicas of its region are routable and in a better state.
-//! A condition that most of them share therefore takes none of them out.
+//! A condition that most of them share therefore takes none of them out, and neither does the backlog of a heal.
 
 use latchdb_command::{RegionSet, ReplicaId};
 use serde::{Deserialize, Serialize};
@@ -67,7 +67,9 @@ impl ReadinessMonitor {
             && if has_majority { self.has_better_peers(view) } else { may_majority_exist(view) };
         // One pause of this process must not count as a long impairment.
         let elapsed = (view.now - std::mem::replace(&mut self.updated_at, view.now)).min(RESPONSE_TIMEOUT);
-        self.impaired_duration = if is_replaceable && level != ServiceLevel::Full {
+        // The other members have the same backlog, and no time for more clients.
+        let is_excused = level == ServiceLevel::Degraded && has_majority && view.heal.is_recovering(view.now);
+        self.impaired_duration = if is_replaceable && level != ServiceLevel::Full && !is_excused {
             self.impaired_duration + elapsed
         } else {
             self.impaired_duration.saturating_sub(elapsed / DECAY_DIVISOR)

@@ -261,10 +261,14 @@ impl Repairer {
         sources.filter(|&(peer, _)| may_answer(view, peer)).collect()
     }
 
-    /// Whether the backlog of a stream of another region is arriving.
+    /// Whether the backlog of a stream of another region is being fetched, even if none of it arrives.
+    pub fn has_remote_backlog(&self) -> bool {
+        self.gaps.values().any(Gap::is_remote_backlog)
+    }
+
+    /// Whether such a backlog is arriving.
     pub fn is_replaying(&self, now: Micros) -> bool {
-        let is_backlog = |gap: &&Gap| gap.route != Route::Direct && gap.target > gap.received + MAX_LOST_ENTRY_COUNT;
-        self.gaps.values().filter(is_backlog).any(|gap| now < gap.progressed_at + FETCH_TIMEOUT)
+        self.gaps.values().any(|gap| gap.is_remote_backlog() && now < gap.progressed_at + FETCH_TIMEOUT)
     }
 
     /// Whether some entry is overdue.
@@ -419,6 +423,10 @@ fn get_grace(view: &ClusterView) -> Micros {
 impl Gap {
     fn is_fetching(&self) -> bool {
         self.attempt_count > 0 || self.requested.is_some()
+    }
+
+    fn is_remote_backlog(&self) -> bool {
+        self.route != Route::Direct && self.target > self.received + MAX_LOST_ENTRY_COUNT
     }
 
     fn is_recovery_dependency(&self) -> bool {

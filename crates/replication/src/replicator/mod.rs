@@ -202,6 +202,7 @@ impl Replicator {
             grids: Vec::new(),
             local_stream_count: 0,
             round_trip: 0,
+            heal: Default::default(),
             incomplete_streams: Vec::new(),
             overload: OverloadEstimate::default(),
             detector: FailureDetector::default(),

@@ -200,7 +200,11 @@ impl Replicator {
     }
 
     fn update_stalls(&mut self) {
-        self.roles.stalls.add_sample(self.view.now, self.next_timer_at, self.roles.sync_meter.get_current_delay());
+        if self.view.heal.is_recovering(self.view.now) {
+            self.roles.stalls.skip_sample(self.view.now);
+        } else {
+            self.roles.stalls.add_sample(self.view.now, self.next_timer_at, self.roles.sync_meter.get_current_delay());
+        }
         self.view.round_trip = self.health.round_trip;
         self.view.status.round_trip_us = (self.view.round_trip + self.roles.stalls.get_mean_stall()) as u32;
     }

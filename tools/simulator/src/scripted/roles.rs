@@ -1,5 +1,6 @@
 //! Origins and learners. In a region of 12, node `index` is in failure group `index % 3`.
 
+mod heals;
 mod remote_lag;
 mod stalls;
 

@@ -237,7 +237,9 @@ impl RoleSelector {
         let timeout = view.get_failure_timeout() + delay;
         self.may_fill_vacancy(view, vacancy_count)
             || self.isolated_since.is_some_and(|since| view.now >= since + timeout)
-            || (self.is_next_additional_origin(view) && self.load.try_expand(view))
+            || (!view.heal.is_recovering(view.now)
+                && self.is_next_additional_origin(view)
+                && self.load.try_expand(view))
     }
 
     pub fn is_additional_origin(&self) -> bool {

@@ -43,6 +43,11 @@ impl StallDetector {
         self.mean_stall = (self.mean_stall * (RECOVERY_PERIOD - weight) + stall * weight) / RECOVERY_PERIOD;
     }
 
+    /// Replaces `add_sample` while the work of a heal delays timers and syncs.
+    pub fn skip_sample(&mut self, now: Micros) {
+        (self.sampled_at, self.due_at) = (now, None);
+    }
+
     pub fn get_mean_stall(&self) -> Micros {
         self.mean_stall
     }
