@@ -28,6 +28,7 @@ class ClusterOptions:
     parent_directory: str
     regions: Sequence[str] = ("eu", "us", "ap")
     replicas_per_region: int = 3
+    first_region_size: int | None = None
     has_spanning_members: bool = False
     unused_replicas: Sequence[str] = ()
     extra_schema: str = ""
@@ -35,6 +36,7 @@ class ClusterOptions:
     mtu: int = 1500
     congestion_control: str = "bbr"
     uses_tls: bool = False
+    machine_mbit_per_s: float = 0
 
 
 def format_replica_table(fields: Mapping[str, object]) -> str:
@@ -44,16 +46,22 @@ def format_replica_table(fields: Mapping[str, object]) -> str:
 
 def list_replicas(options: ClusterOptions, network: EmulatedNetwork) -> Iterator[dict[str, object]]:
     for region in options.regions:
-        for index in range(options.replicas_per_region + options.has_spanning_members):
+        size = (region == options.regions[0] and options.first_region_size) or options.replicas_per_region
+        for index in range(size + options.has_spanning_members):
             role: dict[str, object] = {"name": f"{region}-{index + 1}", "failure_group": f"{region}-{'abc'[index % 3]}"}
-            if index == options.replicas_per_region:
+            if index == size:
                 role = {"name": f"{region}-s", "spanning": True}
             port = BASE_PORT + 3 * index
+            peer_host, client_host = network.get_peer_host(region), network.get_client_host(region)
+            if options.machine_mbit_per_s:
+                peer_host = client_host = network.add_machine(
+                    str(role["name"]), region, index, options.machine_mbit_per_s
+                )
             yield role | {
                 "region": region,
-                "peer_address": f"{network.get_peer_host(region)}:{port}",
-                "resp_address": f"{network.get_client_host(region)}:{port + 1}",
-                "http_address": f"{network.get_client_host(region)}:{port + 2}",
+                "peer_address": f"{peer_host}:{port}",
+                "resp_address": f"{client_host}:{port + 1}",
+                "http_address": f"{client_host}:{port + 2}",
             }
 
 
@@ -99,8 +107,9 @@ class EmulatedCluster:
 
     def start_replica(self, name: str, binary: str) -> None:
         """Call it on the main thread, because the replica ends with the calling thread."""
+        namespace = name if self.options.machine_mbit_per_s else str(self.replicas[name]["region"])
         command = [
-            *self.network.get_command_prefix(str(self.replicas[name]["region"])),
+            *self.network.get_command_prefix(namespace),
             *["env", f"LD_PRELOAD={self._disk_library}", f"DISK_CONTROL_FILE={self.directory / name}.disk"],
             f"CONGESTION_CONTROL={self.options.congestion_control}",
             *[binary, "serve", f"--config={self._deployment / 'replicas' / name}"],

@@ -26,6 +26,7 @@ ROUND_TRIPS_MS = {
     ("eu", "sa"): 180,
     ("ap", "sa"): 260,
 }
+NAMESPACE_HOLDER = ["unshare", "--net", "sh", "-ec", "ip link set lo up; echo ready; exec sleep infinity"]
 # These three mirror the constant and `struct link` of wan_emulator.c.
 MAX_REGIONS = 8
 LINK_SETTINGS = struct.Struct("7q")
@@ -79,8 +80,8 @@ class EmulatedNetwork:
     def __init__(self, stack: contextlib.ExitStack, directory: Path, regions: Sequence[str], mtu: int) -> None:
         self.regions = list(regions)
         self._stack = stack
-        holder = ["unshare", "--net", "sh", "-ec", "ip link set lo up; echo ready; exec sleep infinity"]
-        self._holder_pids = {name: self._start_until_ready(holder).pid for name in [CLIENTS, *regions]}
+        self._mtu, self._bridged_regions = mtu, set[str]()
+        self._holder_pids = {name: self._start_until_ready(NAMESPACE_HOLDER).pid for name in [CLIENTS, *regions]}
         self._links = create_shared_file(directory / "links.bin", MAX_REGIONS**2 * LINK_BYTES)
         self.set_links(CLEAR_LINK)
         emulator = [str(compile_native("wan_emulator", directory)), str(directory / "links.bin")]
@@ -101,6 +102,35 @@ class EmulatedNetwork:
                 f"addr add {self.get_client_host(region)}/24 dev clients",
                 "link set clients up",
             )
+
+    def add_machine(self, name: str, region: str, index: int, mbit_per_s: float) -> str:
+        """Creates the namespace `name` in `region`, and returns its address.
+
+        Its interface carries `mbit_per_s` each way, and has one long queue for each direction.
+        """
+        region_index = self.regions.index(region)
+        gateway, host = f"198.18.{region_index}.254", f"198.18.{region_index}.{2 + index}"
+        if region not in self._bridged_regions:
+            self._bridged_regions.add(region)
+            self._run_ip_commands(
+                region, "link add name site type bridge", f"addr add {gateway}/24 dev site", "link set site up"
+            )
+            run_command(*self.get_command_prefix(region), "sh", "-ec", "echo 1 > /proc/sys/net/ipv4/ip_forward")
+            self._run_ip_commands(CLIENTS, f"route add 198.18.{region_index}.0/24 via {self.get_client_host(region)}")
+        self._holder_pids[name] = self._start_until_ready(NAMESPACE_HOLDER).pid
+        peer = f"peer name eth0 mtu {self._mtu} netns {self._holder_pids[name]}"
+        self._run_ip_commands(
+            region,
+            f"link add name port{index} mtu {self._mtu} type veth {peer}",
+            f"link set port{index} master site up",
+        )
+        self._run_ip_commands(
+            name, f"addr add {host}/24 dev eth0", "link set eth0 up", f"route add default via {gateway}"
+        )
+        for namespace, device in [(region, f"port{index}"), (name, "eth0")]:
+            shaper = f"tc qdisc add dev {device} root tbf rate {mbit_per_s}mbit burst 128k latency 1s"
+            run_command(*self.get_command_prefix(namespace), *shaper.split())
+        return host
 
     def _start_until_ready(self, command: Sequence[str]) -> subprocess.Popen[bytes]:
         process = start_child(self._stack, command, subprocess.PIPE)

@@ -60,6 +60,7 @@ def start_runner(
         parent_directory=arguments.directory,
         regions=(arguments.regions or regions).split(","),
         replicas_per_region=arguments.replicas_per_region or replicas_per_region,
+        first_region_size=arguments.first_region_size,
         has_spanning_members=arguments.spanning,
         unused_replicas=unused_replicas,
         extra_schema=extra_schema,
@@ -67,6 +68,7 @@ def start_runner(
         mtu=arguments.mtu,
         congestion_control=arguments.congestion_control,
         uses_tls=arguments.tls,
+        machine_mbit_per_s=arguments.machine_mbit_per_s,
     )
     with start_emulated_cluster(options) as cluster:
         runner = LoadRunner(cluster, arguments.keys, arguments.report_directory)
@@ -255,9 +257,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--keys", type=int, default=600_000)
     parser.add_argument("--regions", help="a list from eu,us,ap,sa (default: the scenario's)")
     parser.add_argument("--replicas-per-region", type=int, help="(default: the scenario's)")
+    parser.add_argument("--first-region-size", type=int, help="(default: --replicas-per-region)")
     parser.add_argument("--spanning", action="store_true", help='adds spanning members and survives = "region"')
     parser.add_argument("--tls", action="store_true", help="not with the scenarios redelivery and standings")
     parser.add_argument("--setting", action="append", default=[], help="a line of TOML after the topology's [limits]")
+    parser.add_argument("--machine-mbit-per-s", type=float, default=0, help="gives each replica a limited interface")
     parser.add_argument("--mtu", type=int, default=1500)
     parser.add_argument("--congestion-control", choices=["bbr", "cubic"], default="bbr", help="of the emulated kernel")
     parser.add_argument("--block-udp", action="store_true", help="drops all UDP between regions after the preload")
