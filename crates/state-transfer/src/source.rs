@@ -203,6 +203,8 @@ impl DeltaSource {
             offered_regions: RegionSet::from_iter([host.get_region()]),
             created_at: host.get_time(),
         });
+        // A shard of this replica needs an empty bulk queue too, and the scan that has just begun keeps that from recurring.
+        self.begin_assigned_scan(host);
     }
 
     fn release_snapshots(&mut self, host: &mut impl Host, idle_timeout: Micros) {
@@ -210,7 +212,7 @@ impl DeltaSource {
         self.snapshots.retain(|snapshot| self.snapshot_shards.has_snapshot_shard(snapshot.offer.id));
     }
 
-    pub fn run_turn(&mut self, host: &mut impl Host, share: RepairShare) {
+    fn begin_assigned_scan(&mut self, host: &mut impl Host) {
         let max_count = MAX_SNAPSHOT_COUNT + host.get_membership().get_region_count();
         if self.snapshot_shards.count_snapshots() >= max_count && self.snapshot_shards.has_startable_assignment(host) {
             // The receiver of a more recent one may only be waiting for its installation.
@@ -220,6 +222,10 @@ impl DeltaSource {
         if self.snapshot_shards.count_snapshots() < max_count {
             self.snapshot_shards.begin_assigned_scan(host, &self.history);
         }
+    }
+
+    pub fn run_turn(&mut self, host: &mut impl Host, share: RepairShare) {
+        self.begin_assigned_scan(host);
         self.snapshot_shards.produce_chunks(host, share);
     }
 
