@@ -40,6 +40,8 @@ const ADVERTISEMENT_TIMEOUT: Micros = 2 * BACKLOG_FETCH_TIMEOUT;
 const MAX_LOST_ENTRY_COUNT: u64 = 64;
 /// The size of the replies in flight, over all streams. More would wait at a busy parent until they time out.
 const FETCH_WINDOW_BYTES: usize = 12 << 20;
+/// The same in a region with forwarders, whose members all replay at once. See `journal/heal-queues.md`.
+const LARGE_REGION_FETCH_WINDOW_BYTES: usize = 3 << 20;
 /// Bounds the fetches that clients can cause.
 const CLIENT_FETCH_INTERVAL: Micros = 100 * MILLISECOND;
 const MIN_FETCH_BYTES: usize = 64 << 10;
@@ -284,14 +286,15 @@ impl Repairer {
                 gap.fetch_at = gap.fetch_at.max(view.now + FETCH_TIMEOUT);
             }
         }
-        let max_bytes = self.get_fetch_size();
+        let max_bytes = self.get_fetch_size(view);
         self.gaps.retain(|_, gap| gap.advance_fetch(view, outbox, inbox, held, max_bytes));
     }
 
-    fn get_fetch_size(&self) -> u32 {
+    fn get_fetch_size(&self, view: &ClusterView) -> u32 {
+        let window_bytes =
+            if view.get_grid().has_forwarders() { LARGE_REGION_FETCH_WINDOW_BYTES } else { FETCH_WINDOW_BYTES };
         let fetching_count = self.gaps.values().filter(|gap| gap.is_fetching()).count();
-        (FETCH_WINDOW_BYTES / fetching_count.max(self.gaps.len() / 4).max(1)).clamp(MIN_FETCH_BYTES, MAX_FETCH_BYTES)
-            as u32
+        (window_bytes / fetching_count.max(self.gaps.len() / 4).max(1)).clamp(MIN_FETCH_BYTES, MAX_FETCH_BYTES) as u32
     }
 
     /// The chunks of other fetches may be queued behind the full chunk `reply`.
@@ -318,7 +321,7 @@ impl Repairer {
         held: &mut HeldStreams,
         reply: FetchReply,
     ) {
-        let max_bytes = self.get_fetch_size();
+        let max_bytes = self.get_fetch_size(view);
         if reply.byte_count >= CHUNK_BYTES {
             self.extend_timeouts(view, &reply);
             self.chunk_arrival_times.insert(reply.source, view.now);

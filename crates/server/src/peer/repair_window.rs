@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 /// The number of connections that write at once.
-const WRITER_COUNT: usize = 4;
+const WRITER_COUNT: usize = 2;
 /// Linux doubles it. Two packets of the largest MTU fit, so no write waits for a delayed acknowledgement.
 const LIMITED_BUFFER_BYTES: usize = 64 << 10;
 /// A buffer that was limited no longer grows by itself. The kernel reduces this size to its own limit.
