@@ -13,6 +13,8 @@
 //! | A minority's backlog | From 80% of its limit | At its limit, by `Refusal::MinorityBacklog` |
 //! | A link between regions | While its backlog waits at the hub | Never: a narrower link is a partition |
 //! | Memory | By validation, with `MemoryPressure::High` | With `MemoryPressure::Exhausted` |
+//!
+//! The backlog of a heal ends by itself, so neither the joins nor the queue time refuse an urgent update during one.
 
 use latchdb_command::{BACKLOGGED, CommandError, LINK_FULL, LOG_NEARLY_FULL, QUEUE_FULL, ReasonCode};
 use latchdb_replication::{MILLISECOND, Micros, Refusal, SECOND};
@@ -72,7 +74,7 @@ fn check_joins(state: &ReplicatedState) -> Option<Shedding> {
     replicator.is_region_backlogged().then(|| {
         // The other replicas have capacity, and the libraries limit only their retries after `OVERLOADED`.
         let error = if replicator.is_lagging_after_absence() { Refusal::CatchingUp.to_error() } else { BACKLOGGED };
-        match replicator.is_urgent_backlog_growing() {
+        match replicator.is_urgent_backlog_growing() && !replicator.is_healing() {
             true if replicator.has_learners() && replicator.trails_region() => Shedding::All(TRAILING_REGION),
             true => Shedding::All(error),
             false => Shedding::Bulk(error),

@@ -160,6 +160,11 @@ impl Replicator {
         self.lag.get_lag() > self.view.settings.failure_timeout_ms * MILLISECOND
     }
 
+    /// Whether the whole region has recently had the backlog of a partition, whose work may still delay this replica.
+    pub fn is_healing(&self) -> bool {
+        self.view.heal.is_recovering(self.view.now)
+    }
+
     /// Whether this replica serves, but still lags because of an absence.
     pub fn is_lagging_after_absence(&self) -> bool {
         self.lag.is_catching_up() && self.is_lagging()
@@ -200,7 +205,7 @@ impl Replicator {
     }
 
     fn update_stalls(&mut self) {
-        if self.view.heal.is_recovering(self.view.now) {
+        if self.is_healing() {
             self.roles.stalls.skip_sample(self.view.now);
         } else {
             self.roles.stalls.add_sample(self.view.now, self.next_timer_at, self.roles.sync_meter.get_current_delay());

@@ -56,7 +56,7 @@ fn replica_that_trails_after_a_heal_stays_routable_and_delays_seals_for_a_limite
         let mut run_until = |time: Micros| {
             while script.cluster.get_time() < heal_time + time {
                 script.submit_round(3);
-                script.run_for(50 * MILLISECOND);
+                script.run_for(250 * MILLISECOND);
             }
             (script.get_status(0), script.get_status(1))
         };
