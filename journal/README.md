@@ -230,6 +230,7 @@ A file in this directory records one design decision: the problem, each option w
 - [Heals of an aged store](aged-heals.md)
 - [Repairing one block](block-repair.md)
 - [Heals under CUBIC](heals-under-cubic.md)
+- [What delayed a heal on busy machines](heal-queues.md)
 
 <details><summary>Bugs</summary>
 

@@ -101,7 +101,7 @@ A member that was stopped or starved gets a delta from its own region, and its r
 - The tracking costs 8 bytes and one more cache line for each changed tally. It used to run for 30 s after every start, where it took 11% of the engine under a load of wins alone. It now outlasts an absence by three times its length at most.
 - The mark is now prefetched, and a scan builds the selected events with one allocation. Neither was measured alone.
 - Early keys make tokens cover the source's position. If the source then crashed during a cut, sessions would wait for that cut. So a second member must have the position: a secondary source, or one whose gossip says so.
-  With gossip alone, the evidence came too late in one run of two. No protocol model has this rule. The simulator checks it, with the mutation `install_local_delta_without_substitute_source`.
+  With gossip alone, the evidence came too late in one run of two. The model `early_installation` has this rule. The simulator checks it, with the mutation `install_local_delta_without_substitute_source`.
 - The scan is the longer phase: 0.3 to 0.85 s for 35 MB, at its paced rate.
 
 ## Where the time of a heal goes

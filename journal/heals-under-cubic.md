@@ -37,7 +37,7 @@ With `--keys 15000000 --cut-s 100`, before these changes, the larger delta had 6
 A delta of 23 MB took as long to download, so the opening of the connections and their slow starts set that time, not the link. The request needs three round trips: TCP, TLS and the gossip.
 
 One run after these changes, still without the slow start, was **slower**: downloaded after 2.59 s and installed after 4.78 s, with an acknowledgement p99 of 557 ms in the worst second, against 115.
-It had no link-time optimization, unlike the first, and its threads used 41% more CPU time over the whole run, the cut included. So the two runs show neither a gain nor its absence, and should be repeated with equal builds.
+It had no link-time optimization, unlike the first, and its threads used 41% more CPU time over the whole run, the cut included. So the two runs show neither a gain nor its absence, and [equal builds](heal-queues.md#the-local-heal-of-100-s) show no regression.
 
 ## What remains
 

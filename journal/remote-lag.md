@@ -13,7 +13,7 @@ Two rules assumed that such a difference is the fault of the origin:
 ## Decision
 
 Both rules ignore the global watermark while it trails the regional one by over 300 ms, at the mirror or at the best origin respectively. Seals then wait for the link
-in any case. The regional watermark and the timestamps are judged as before, and an origin that is behind on applying still announces the watermarks of its peers.
+in any case. The regional watermark and the timestamps are judged as before, and an origin that was behind on applying still announced the watermarks of its peers, until [heals showed the cost](heal-queues.md).
 The spanning region keeps its rules.
 
 In the scripted test `roles::remote_lag`, the change of the first rule alone still refuses rounds.
