@@ -33,16 +33,18 @@ It then passed the next frame on unapplied, that copy won, and all 39 other memb
 | Steady | 15 / 34; 13 / 66 | 17 / 36; 12 / 27 |
 | One replica is paused for 43% of the time | 21 / 108; 13 / 88 | 16 / 101; 12 / 62 |
 
-**All changes on 70 machines,** at the peak. These are two single traces on different machines. The first also polled every status, and the second had [spanning members](spanning-packets.md), whose batches are left out. So the stages compare better than the totals.
+**All changes on 70 machines,** at the peak. These are two single traces on different machines, which did not alternate. The first also polled every status, and the second, of `def91a67`, has unrelated changes too.
+So the stages compare better than the totals. Traces exclude the clients' connections.
 
 | Mean ms, typical / around the p99 | Before | After |
 |---|---|---|
-| The origin waits for the batch cut | 1.8 / 11.5 | 1.0 / 5.3 |
-| The relay holds the frame | 2.6 / 3.2 | 2.2 / 2.6 |
-| The reader's remote log | 1.3 / 1.4 | 0.2 / 0.1 |
-| The reader's apply queue and turn | 2.0 / 12.3 | 0.4 / 4.8 |
-| Total | 28 / 118 | 22 / 69 |
-| Syncs a second of the median remote log | 111 | 20 |
+| The origin waits for the batch cut | 1.8 / 11.5 | 0.9 / 4.4 |
+| The relay holds the frame | 2.6 / 3.2 | 2.5 / 2.0 |
+| The reader's remote log | 1.3 / 1.4 | 0.3 / 0.2 |
+| The reader's apply queue and turn | 2.0 / 12.3 | 0.6 / 3.4 |
+| **Prize, beyond the one-way delay,** p50 / p99 | 28 / 116 | 21 / 64 |
+| **Seal,** p50 / p99 | 343 / 447 | 297 / 360 |
+| Syncs a second of the median remote log | 111 | 23 |
 
 ## What failed
 
@@ -50,7 +52,7 @@ At first, the first part also ran the replication timers. They took the queued s
 
 ## What stands in the way
 
-The typical prize is now twenty stages of about 1 ms, most of them the wake-up of a thread, and the hub's tick. The slowest are readers that lose half of their CPU time to their hosts, and origins on such hosts.
+The typical prize is now twenty stages of about 1 ms, most of them the wake-up of a thread, and the hub's tick. Three machines have 68% of the slowest: two origins, one of which lost 31% of its CPU time to its host, and a reader that lost 49%.
 
 | Not built | Estimated gain | Why |
 |---|---|---|

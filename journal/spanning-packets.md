@@ -30,7 +30,7 @@ One run of 20 s at the peak, on 70 machines and five members of two cores, with 
 | Prize, beyond the one-way delay | 230 | 1,287 | Floor + 80 |
 | Seal | 1,229 | 7% missed | 600 |
 
-That is worse than the earlier run on 200 machines, which used TCP between regions. The ordinary batches of the same run took [22 ms, and 68 at the p99](early-outputs.md).
+That is worse than the earlier run on 200 machines, which used TCP between regions. The ordinary batches of the same run took 22 ms, and 68 at the p99.
 
 | % of a core | A spanning member | An origin |
 |---|---|---|
@@ -39,6 +39,8 @@ That is worse than the earlier run on 200 machines, which used TCP between regio
 | Remote log | 5 to 7 | 1 |
 | Taken by the host | 15 to 28 | 2 to 10 |
 | Idle | 8 to 26 | 38 to 53 |
+
+Release 0.5.0 left the same members idle for 15 to 31% of a core, and its peer thread took 17 to 19%. Its latencies were lost. So this release costs a member more in spite of these changes, probably because of its datagrams.
 
 **The members are short of CPU,** and have 87% of the slowest samples. Their engines waited for a core 35 to 42% of the time, and their probes took 35 to 55 ms beyond the network's delay. The largest stages are the mirror's reply on its way to the origin's engine, and a member's own apply queue.
 One member lost 758 datagrams to a full receive buffer. Overloaded members also gave up their role five times within 50 s, which moved their load to the others, and each time closed several streams.
