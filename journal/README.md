@@ -347,6 +347,7 @@ A file in this directory records one design decision: the problem, each option w
 - [Deadlines](deadlines.md)
 - [Rules and derived keyspaces](rules.md)
 - [Ranked keyspaces](ranked-keyspaces.md)
+- [Score indexes on another thread](deferred-indexes.md)
 - [An independent check of rules, deadlines, drops, ranks and connectors](independent-check-rules.md)
 - [An independent check of the network and the storage](independent-check-network-and-storage.md)
 - [An independent check of redeliveries, replaced backlogs and immediate answers](independent-check-redeliveries.md)

@@ -27,10 +27,10 @@ Release builds on an otherwise idle machine of 32 cores, old and new alternately
 
 | | Before | After | Target |
 |---|---|---|---|
-| Loss of the highest rate of wins, 10 million players (`measure_standings.py`) | 40, 47, 58% | **Median 23%** of nine pairs: 4, 13, 16, 18, 23, 28, 29, 33, 36 | 20% |
-| Wins a second; without an index, 2.0 to 2.6 million | 0.96, 1.16, 1.18 million | 1.40 to 2.15 million, median 1.72 | |
-| More resident bytes a key | 9, 13, 17 | 11 to 18, median 13 | 16 |
-| p99 of a page of 100 at random scores; beside 100,000 wins a second | 0.29 to 0.31; 0.56 to 0.94 ms | 0.28 to 0.42; 0.55 to 0.74 ms | 1 ms |
+| Loss of the highest rate of wins, 10 million players (`measure_standings.py`) | 40, 47, 58% | **Median 28%** of 13 pairs: 4, 13, 16, 18, 23, 25, 28, 29, 32, 33, 33, 35, 36 | 20% |
+| Wins a second; without an index, 2.0 to 2.7 million | 0.96, 1.16, 1.18 million | 1.34 to 2.15 million, median 1.71 | |
+| More resident bytes a key | 9, 13, 17 | 7 to 18, median 13 | 16 |
+| p99 of a page of 100 at random scores; beside 100,000 wins a second | 0.29 to 0.31; 0.56 to 0.94 ms | 0.28 to 0.46; 0.55 to 0.91 ms | 1 ms |
 | 500,000 scores a second on one board with `progress_top` and `progress_above` (`measure_network.py standings`) | 359,000 to 391,000 sent, and up to 5% of them refused | All, in three runs | 500,000 |
 | Prize p99 beside them; 12 to 15 ms beside a board without standings | 56, 61, 64 ms | 12, 13, 14 ms | Twice |
 | That board at saturation (`compare_peers.py`); Valkey takes 96,000 to 126,000 | 292,000, 350,000, 388,000 | 558,000, 564,000, 611,000 | 500,000 |
@@ -42,7 +42,8 @@ I had expected 120 ns for the upkeep, and the worker takes about 245. They stay 
 
 ## What stands in the way
 
-- **Wins.** In a profile of the engine, finding the old score and listing the change add about 46 ns to a win. In the nine pairs, its time rose by 19 to 224 ns, so most of the median loss is not in that code.
+- **Wins.** In a profile of the engine, finding the old score and listing the change add about 46 ns to a win. In the pairs, its time rose by 19 to 224 ns, so most of the median loss is not in that code. It is not traced: the engine may apply batches, or share a physical core with the worker.
+  A queue of 64 batches gave 1.50 to 1.79 million wins a second against 1.34 to 1.79, in four alternating runs. Its losses were 11 to 25%, but mainly because its runs without an index were slower, so it was not kept. It needs more runs.
 - **The top 100 and ranks.** The engine now has 31% of the CPU time, and the socket threads 51%, so the cost of [one unbatched request](unbatched-reads.md) limits both. A rank takes two commands, and Valkey's one.
   More cores for the driver changed neither. A command for a live rank would double that rate at best.
 
