@@ -40,7 +40,7 @@ The checker took the race for undecided. It now counts such finishers, in `count
 A temporary script sent up to 1.4 million updates to three replicas with limits of 12 to 24 MiB, and compared them with a model. It had prizes, a rule, split maps and two
 ranked keyspaces. Each of three groups was drained at another replica, and had to get every event under one ID and with the exact rank.
 Its faults were kills, power losses of one or all replicas, wiped disks, flipped bits with and without parity, and restores of a chain. Later runs added power
-losses during a copy of files, and moves of each keyspace amid kills and backups. All nine complete runs held. It found nothing, so it was not kept.
+losses during a copy of files, moves of each keyspace amid kills and backups, and ranked numbers that load on a second thread. All 11 complete runs held. It found nothing, so it was not kept.
 
 These held too:
 
@@ -54,7 +54,7 @@ These held too:
 - **Appeal windows** of 14 s ended after 15.1 to 15.2 s, through six restarts of every replica and with flipped or empty files of marks.
 - **A blocked eviction** refuses results, and the rule still drains.
 
-By reading only: the merging of ranks in both libraries, the connector's rank events, and the load of a checkpoint on two threads.
+By reading only: the merging of ranks in both libraries, and the connector's rank events.
 
 ## Not tried
 
