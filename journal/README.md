@@ -351,6 +351,7 @@ A file in this directory records one design decision: the problem, each option w
 - [An independent check of rules, deadlines, drops, ranks and connectors](independent-check-rules.md)
 - [An independent check of the network and the storage](independent-check-network-and-storage.md)
 - [An independent check of redeliveries, replaced backlogs and immediate answers](independent-check-redeliveries.md)
+- [An independent check of replication, with lower thresholds](independent-check-replication.md)
 - [An independent check of the storage and of ranks](independent-check-storage-and-ranks.md)
 - [The catalog's home](catalog-home.md)
 
