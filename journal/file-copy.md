@@ -36,7 +36,7 @@ The receiver's threads were not pinned until it was ready, so the delta used mor
 From the offer to the restart, nine copies took 2.1 to 4.7 s, which is 215 to 480 MB/s with the verification and the checkpoint. The spread was not traced. On a shared
 virtual disk, one copy of the [day-90 model](day-90.md) took 6.0 s for 1.87 GB, or **310 MB/s**. A source in a cgroup of 256 MiB peaked at 183 MiB.
 
-With a threshold of 0, 1,049 random schedules of the simulator made 240 copies, also after damaged files and two lost disks. The one that failed does so without copies too. None had a spanning region. They do not copy by default, because that would move the seeds of the mutations.
+With a threshold of 0, 1,121 random schedules of the simulator made 252 copies, also after damaged files and two lost disks, and with a spanning region. The one that failed does so without copies too. They do not copy by default, because that would move the seeds of the mutations.
 
 ## Wrong guesses
 
