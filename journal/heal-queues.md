@@ -48,9 +48,9 @@ Acknowledgements are the p99 of the worst second, over all regions. Nothing was 
 | Replicas that became unroutable within about 20 s of either heal | 3 | 9 | 5 | 1 | 0 |
 
 The last variant also kept origins from owning stripes, and synced the delta every 2 MiB. Those two were not adopted, because the cut region's acknowledgements during the download were no better than in the first variant.
-Within the cut region alone, the worst seconds of the last variant had 311 and 442 ms. The shedding rule came after this run.
+Within the cut region alone, the worst seconds of the last variant had 311 and 442 ms. The shedding rule came after this run, and has no measurement or test of its own.
 
-**The window's own gain is not resolved.** Four writers did no better than none, here or on one machine. There, `measure_network.py heal --first-region-size 3 --replicas-per-region 18 --machine-mbit-per-s 100` had worst seconds of 786, 442 and 246 ms with them,
+**The window's own gain is not resolved.** Four writers did no better than none, here or on one machine. There, `measure_network.py heal --first-region-size 3 --replicas-per-region 18 --machine-mbit-per-s 100`, changed to uniform keys and six alternating cuts of 16 s, had worst seconds of 786, 442 and 246 ms with them,
 and 524, 254 and 410 without. Its delta had only 5 MB, which fits the socket buffers. A region of 40 has three times the connections of one of 14, and has not run with the window.
 
 ## What stands in the way
