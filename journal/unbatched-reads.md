@@ -75,3 +75,38 @@ Each of those needs two round trips here, and one there.
 ## What stands in the way
 
 Before this change, 70% of the socket thread's samples were in the kernel, so no loop can gain more than a third on one thread. Valkey's rate needs both cores, and fewer system calls than two for each read.
+
+## One runtime for each thread
+
+The long tail at 2,000 connections came with `967c50e0`, which answers in place. A connection then becomes ready again at once, and those in the runtime's overflow queue starve. The global queue interval of 2 (`16ba6b95`)
+was a partial remedy, not the cause. Each client thread now has a runtime of its own, whose one queue has no limit. The peer runtime has the default interval again, which was not measured.
+
+One replica had two reserved cores of a busy machine. Builds had no link-time optimization. Cells are thousands of reads a second, in three alternating runs of 1 s.
+
+| Variant | 100 connections | 2,000 | Their p99, ms | Batched wins |
+|---|---|---|---|---|
+| Work stealing, one thread | 62; 63; 45 | 33; 36; 32 | 194; 191; 205 | 578; 730; 610 |
+| **Own runtimes, two threads** | 110; 98; 53 | 88; 70; 45 | **43; 60; 63** | 567; 745; 491 |
+| Valkey with two shards | 192; 152; 149 | 154; 94; 105 | 21; 38; 32 | 200; 155; 191 |
+| One earlier run: own runtime, one thread | 47 | 39 | 59 | 619 |
+| One earlier run: work stealing, two threads | 100 | 69 | 93 | 466 |
+
+So the runtime shortens the tail, and the second thread raises the rate, **to 0.35 to 0.65 times Valkey's. The target is missed.**
+
+With a second thread for every other connection, the peak's prize p99 on three replicas was 17, 38 and 11 ms against 10, 13 and 11. That may be noise, but prizes come first.
+The second thread of two cores therefore gets connections only while the first has 16. The tables here precede that rule. Beside a flood of reads, a prize had a p99 of 12.5 and 7.2 ms with two threads, and 12.9 and 9.0 with one.
+
+The cost is that no thread takes over the connections of a busy one. Beside 200 readers of large pages, the slowest small query took 17 to 38 ms against 17 to 22, in four runs on eight cores.
+
+A read takes 16 to 18 µs of CPU time against Valkey's 10 to 13, with the same two system calls. The largest functions outside the kernel have about 3% each. The rest of the gap needs fewer system calls, such as with io_uring.
+
+## Against Valkey now
+
+| Measure | Figure | Target |
+|---|---|---|
+| Batched wins, one replica loaded | 2.6 to 4.8 times | |
+| Batched wins, three replicas, and a driver of two cores | 1.0 to 1.1 million/s against 0.53 to 0.77, or **1.4 to 2.1 times** | 3 |
+| Unbatched reads on two cores | 0.35 to 0.65 times | 1 |
+| A prize at another replica, p99, two runs | 3.0 and 4.0 ms against 0.9 and 1.1 | 1.9 ms |
+
+The [earlier 3.1 to 3.5 times](engine-time.md) had link-time optimization. The build before this change took 1.1 and 1.3 million wins a second here. Eight cores were not measured again.

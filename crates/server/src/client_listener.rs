@@ -132,7 +132,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (sender, mut receiver) = mpsc::unbounded_channel();
-        let threads = ClientThreads::new(vec![tokio::runtime::Handle::current()]);
+        let threads = ClientThreads::new(vec![tokio::runtime::Handle::current()], 1);
         tokio::spawn(serve_clients(listener, TimeoutReporter(sender), Arc::new(create_gateway()), threads, 1));
         assert_eq!(receiver.recv().await, Some(Some(WRITE_TIMEOUT)));
     }

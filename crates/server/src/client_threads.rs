@@ -16,20 +16,31 @@ use crate::system::spawn_thread;
 
 /// The engine's replies wake their tasks through the global queue, and must not wait behind a flood of reads.
 const GLOBAL_QUEUE_INTERVAL: u32 = 2;
+/// The reserve thread shares a core with the engine. It gets connections only while every other thread has this many,
+/// because a few connections send batches, which load the engine.
+const RESERVE_CONNECTION_COUNT: usize = 16;
 
-/// The runtime of each thread, with the connections that it serves.
 #[derive(Clone)]
-pub(crate) struct ClientThreads(Arc<[(Handle, TaskTracker)]>);
+pub(crate) struct ClientThreads {
+    /// The runtime of each thread, with the connections that it serves.
+    threads: Arc<[(Handle, TaskTracker)]>,
+    /// The number of `threads` before the reserve one.
+    regular_count: usize,
+}
 
 impl ClientThreads {
-    pub fn new(runtimes: Vec<Handle>) -> ClientThreads {
-        ClientThreads(runtimes.into_iter().map(|runtime| (runtime, TaskTracker::new())).collect())
+    pub fn new(runtimes: Vec<Handle>, regular_count: usize) -> ClientThreads {
+        let threads = runtimes.into_iter().map(|runtime| (runtime, TaskTracker::new())).collect();
+        ClientThreads { threads, regular_count }
     }
 
     /// The threads end when the guard is dropped.
-    pub fn start_threads(thread_count: usize) -> Result<(ClientThreads, DropGuard), ServerError> {
+    pub fn start_threads(
+        regular_count: usize,
+        has_reserve_thread: bool,
+    ) -> Result<(ClientThreads, DropGuard), ServerError> {
         let (shutdown, mut handles) = (CancellationToken::new(), Vec::new());
-        for _ in 0..thread_count {
+        for _ in 0..regular_count + usize::from(has_reserve_thread) {
             let runtime = Builder::new_current_thread()
                 .thread_name("client")
                 .on_thread_unpark(refill_caller_budget)
@@ -44,12 +55,12 @@ impl ClientThreads {
                 runtime.shutdown_background();
             })?;
         }
-        Ok((ClientThreads::new(handles), shutdown.drop_guard()))
+        Ok((ClientThreads::new(handles, regular_count), shutdown.drop_guard()))
     }
 
     /// Returns the runtime for listeners and signals.
     pub fn get_first_runtime(&self) -> &Handle {
-        &self.0[0].0
+        &self.threads[0].0
     }
 
     /// Moves `socket` to the thread with the fewest connections, and runs `serve_socket` there.
@@ -58,7 +69,10 @@ impl ClientThreads {
         socket: TcpStream,
         serve_socket: impl FnOnce(TcpStream) -> F + Send + 'static,
     ) {
-        let (runtime, connections) = self.0.iter().min_by_key(|thread| thread.1.len()).expect("there is a thread");
+        let regular_threads = &self.threads[..self.regular_count];
+        let needs_reserve = regular_threads.iter().all(|thread| thread.1.len() >= RESERVE_CONNECTION_COUNT);
+        let candidates = if needs_reserve { &self.threads } else { regular_threads };
+        let (runtime, connections) = candidates.iter().min_by_key(|thread| thread.1.len()).expect("there is a thread");
         let socket = socket.into_std();
         let task = async move {
             match socket.and_then(TcpStream::from_std) {
@@ -81,12 +95,12 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn open_connections_are_served_by_different_threads() {
-        let (threads, _guard) = ClientThreads::start_threads(3).unwrap();
+    async fn connections_alternate_between_regular_threads_until_the_reserve_is_needed() {
+        let (threads, _guard) = ClientThreads::start_threads(2, true).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let ((sender, mut receiver), mut clients, mut thread_ids) =
             (mpsc::unbounded_channel(), Vec::new(), HashSet::new());
-        for _ in 0..3 {
+        for connection_count in 1..=2 * RESERVE_CONNECTION_COUNT + 1 {
             let (mut client, sender) =
                 (TcpStream::connect(listener.local_addr().unwrap()).await.unwrap(), sender.clone());
             threads.spawn_connection(listener.accept().await.unwrap().0, |mut socket| async move {
@@ -97,7 +111,8 @@ mod tests {
             client.write_u8(1).await.unwrap();
             thread_ids.insert(receiver.recv().await.unwrap());
             clients.push(client);
+            let expected_count = connection_count.min(2) + usize::from(connection_count > 2 * RESERVE_CONNECTION_COUNT);
+            assert_eq!(thread_ids.len(), expected_count, "with {connection_count} connections");
         }
-        assert_eq!(thread_ids.len(), 3);
     }
 }

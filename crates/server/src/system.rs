@@ -9,9 +9,14 @@ pub(crate) fn spawn_thread(name: &str, body: impl FnOnce() + Send + 'static) -> 
     result.map(drop).map_err(ServerError::wrap_system("start a thread"))
 }
 
-/// Socket threads answer reads themselves, so each core can use one. The count respects CPU affinity and cgroup quotas.
+/// Leaves one of the available cores to the engine. The count respects CPU affinity and cgroup quotas.
 pub(crate) fn choose_network_thread_count() -> usize {
-    std::thread::available_parallelism().map_or(1, |core_count| core_count.get().min(4))
+    std::thread::available_parallelism().map_or(1, |core_count| (core_count.get() - 1).clamp(1, 4))
+}
+
+/// Whether `thread_count` socket threads leave exactly one core, which a further one can use while the engine does not.
+pub(crate) fn has_one_spare_core(thread_count: usize) -> bool {
+    std::thread::available_parallelism().is_ok_and(|core_count| core_count.get() == thread_count + 1)
 }
 
 /// Gives the calling thread about a quarter of a contended core, so that a checkpoint ends even at saturation.
