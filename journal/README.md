@@ -659,6 +659,7 @@ A file in this directory records one design decision: the problem, each option w
 - [Overload](overload.md)
 - [Reason codes](reason-codes.md)
 - [Statistics are shed first](shedding.md)
+- [One limit on statistics for the whole cluster](bursts.md)
 - [Redelivered wins](redeliveries.md)
 - [A window on bulk updates](bulk-window.md): An origin appends statistics no faster than it joins those of others.
 - [Fewer refusals at peak, and smoother overload](overload-tuning.md): Peers shed for the size of a backlog, and scans yield to queued updates.

@@ -23,6 +23,8 @@ const WINDOW_DURATION: Micros = 150 * MILLISECOND;
 const DRAINING_PERCENT: usize = 95;
 /// A mark leaves enough of the rate of joins to drain the queue in this time, but from a tenth to a half.
 const DRAIN_DURATION: Micros = 2 * SECOND;
+/// For this long after its last mark, an origin marks again without waiting for its region to refuse statistics.
+const OVERLOAD_DURATION: Micros = 10 * SECOND;
 const MARK_INTERVAL: Micros = 100 * MILLISECOND;
 /// It covers a late mark.
 const MARK_LIFETIME: Micros = 3 * MARK_INTERVAL;
@@ -71,6 +73,7 @@ struct Mark {
 pub(super) struct CongestionMonitor {
     meter: QueueMeter,
     next_mark_at: Micros,
+    overloaded_until: Micros,
     /// The last mark of each stream.
     marks: BTreeMap<StreamId, Mark>,
     /// The size of each stream's bulk sections since `take_stream_bytes`.
@@ -101,6 +104,8 @@ impl ReplicatedState {
             && self.bulk.get_longest_duration() >= LONG_QUEUE_DURATION
             && !self.is_in_replay_period();
         let (now, monitor) = (self.now, &mut self.deferral.congestion);
+        // A checkpoint also causes a long queue. So a first mark needs a backlog for which this origin already refuses statistics.
+        let is_long = is_long && (now < monitor.overloaded_until || self.replicator.is_region_backlogged());
         monitor.meter.add_sample(now, if is_long { byte_count } else { 0 }, self.bulk.get_joined_bytes());
         monitor.marks.retain(|_, mark| now < mark.expires_at);
     }
@@ -119,6 +124,7 @@ impl ReplicatedState {
     pub(in crate::state) fn add_due_congestion_mark(&mut self, payload: &mut Vec<u8>) {
         if let Some(rate_limit) = self.find_due_congestion_mark() {
             self.deferral.congestion.next_mark_at = self.now + MARK_INTERVAL;
+            self.deferral.congestion.overloaded_until = self.now + OVERLOAD_DURATION;
             Sections::add_congestion_mark(payload, rate_limit);
         }
     }

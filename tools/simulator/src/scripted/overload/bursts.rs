@@ -43,7 +43,7 @@ fn burst_in_a_fast_region_is_limited_to_what_a_slow_region_joins() {
         }
         assert_eq!(offer_load(script, 1000, [(0, 10), (1, 2)]), [[0, 0]; 2]);
 
-        let [heavy, light] = offer_load(script, 5000, [(0, 60), (1, 2)]);
+        let [heavy, light] = offer_load(script, 8000, [(0, 60), (1, 2)]);
         assert!(heavy[0] == 0 && heavy[1] > 100 && light == [0, 0], "refusals: {heavy:?} and {light:?}");
         let get_backlog = |node| script.cluster.get_replica(node).unwrap().get_replicator().get_bulk_backlog_bytes();
         let backlogs = Vec::from_iter((3..10).map(get_backlog));
