@@ -229,6 +229,9 @@ A file in this directory records one design decision: the problem, each option w
 - [State deltas on two cores](parallel-repair.md)
 - [Heals of an aged store](aged-heals.md)
 - [Repairing one block](block-repair.md)
+- [Copying files to an empty replica](file-copy.md)
+- [Restarts and digests](restarts-and-digests.md)
+- [Day 90 of a season](day-90.md)
 - [Heals under CUBIC](heals-under-cubic.md)
 - [What delayed a heal on busy machines](heal-queues.md)
 
