@@ -1019,7 +1019,6 @@ A file in this directory records one design decision: the problem, each option w
 - [The interface of keyspaces that survive a region](spanning-interface.md)
 - [Replication in the spanning region](spanning-replication.md)
 - [The packets of a spanning member](spanning-packets.md)
-- [The packets of a spanning member](spanning-packets.md)
 - [Runs of a long outage, of acknowledgements and of the cost of spanning members](dark-region-runs.md)
 
 <details><summary>Bugs</summary>
