@@ -16,6 +16,8 @@ A file in this directory records one design decision: the problem, each option w
 - [Dialing](dialing.md)
 - [Few origins](few-origins.md)
 - [Narrow and cut links](narrow-links.md)
+- [Statistics get no streams of their own](separate-streams-decision.md)
+- [Bytes and packets within a region](bytes-within-a-region.md)
 - [Rotating connections only under BBR](connection-rotation.md)
 - [Frames that skip their tick](early-frames.md)
 - [Outputs before the bulk joins](early-outputs.md)
