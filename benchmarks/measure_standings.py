@@ -81,7 +81,7 @@ def measure_run(options: argparse.Namespace, is_ranked: bool) -> None:
         def send_commands(count: int, template: str) -> None:
             start_ns, started_at = sum(read_thread_cpu_ns(pid)["engine"] for pid in pids), time.monotonic()
             summary = run_command(*generator, *map(str, [6, UNLIMITED_RATE, count, 5000]), template).strip()
-            count -= int(re.search(r"(\d+) errors", summary)[1])
+            count -= int(re.findall(r"(\d+) errors", summary)[0])
             rate = count / (time.monotonic() - started_at)
             engine_ns = (sum(read_thread_cpu_ns(pid)["engine"] for pid in pids) - start_ns) / len(pids) / count
             key_bytes = min(read_process_field(pid, "status", "VmRSS") for pid in pids) * 1024 / options.player_count
