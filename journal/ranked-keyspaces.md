@@ -35,6 +35,20 @@ What failed:
 - **Segments as single arrays** held under 16 bytes a key, but 22 were resident. All grew in step, and left each size class of the allocator partly used. Blocks of 3 KB took 13 to 15.
 - **Segments of 4,096 or 16,384 items** were no faster than those of 8,192.
 
+## Pages above the cap
+
+A cursor has the clamped score of its row, and the next page continued from that key's current exact score. When the key rose between two pages, an ascending scan
+returned 6 of 20 keys and ended. Alternating between two replicas with different exact scores, it returned 3 of 20. The tests are `pages_have_each_key_above_the_cap_once_*`.
+
+| Option | Outcome |
+|---|---|
+| The exact score in the cursor | Not built. The libraries build each shard's cursor from a merged row, which has only the clamped score. Replicas would still differ in the order. |
+| Sorting the keys above the cap for each page | Not built. With a low cap, each page would read the whole keyspace. |
+| A second tree for the keys that have reached the cap, in the order of their hashes (**chosen**) | No format changes, and final ranks use the first tree as before. |
+
+Such a key takes 14 more bytes by the estimate of the index, and one more insertion in its lifetime. Other changes pay two comparisons, which were not measured.
+If more than ten keys have reached the cap, the top ten are now an arbitrary ten of them, as they already were for maps and across shards.
+
 ## Paying a rank across shards
 
 Once a keyspace is final, each shard reports its highest distinct scores with their counts, in the report that rules already exchange. A shard that has all reports records their merge in its catalog.

@@ -299,7 +299,7 @@ impl Store {
             self.maintenance.releaser.push(cell.value);
             return Some(CELL_RELEASE_COST);
         }
-        if garbage.scores.as_ref().is_some_and(|scores| scores.get_tree().release_segment()) {
+        if garbage.scores.as_ref().is_some_and(|scores| scores.release_segment()) {
             return Some(RELEASE_COST);
         }
         if !(garbage.table.release_block() || garbage.events.iter_mut().any(Events::release_part)) {

@@ -39,7 +39,7 @@ struct PageRange<'a> {
     previous_row: Option<(Item, &'a [u8])>,
 }
 
-/// Visits the names and scores in `range`. Names order the items with equal sort keys, so every replica has the same order.
+/// Visits the names and clamped scores in `range`. Names order the items with equal sort keys, so every replica has the same order.
 fn visit_rows<'a>(
     keyspace: &'a Keyspace,
     index: &ScoreIndex,
@@ -59,7 +59,7 @@ fn visit_rows<'a>(
         names.into_iter().try_for_each(|name| visit_row(name, first.get_score()))
     };
     let mut ties = Vec::<Item>::new();
-    index.get_tree().visit_items(start, is_descending, |item| {
+    index.visit_clamped_items(start, is_descending, |item| {
         if ties.first().is_some_and(|first| first.get_sort_key() != item.get_sort_key()) {
             visit_ties(&mut ties)?;
         }
@@ -171,14 +171,11 @@ impl<'a> Evaluation<'a> {
                 let previous_row = parse_standings_cursor(cursor.unwrap_or(FIRST_PAGE_CURSOR))?;
                 let index = self.require_scores(keyspace)?;
                 let previous_row = previous_row.as_ref().map(|(name, score)| {
-                    let key = keyspaces.hash_name(name);
-                    // A row shows its score only up to the cap.
-                    let score =
-                        keyspace.find_indexed_score(key).filter(|_| *score >= cap).unwrap_or(*score).max(*score);
-                    (Item::new(score, get_order_hash(key), if is_descending { EntryId::MAX } else { 0 }), &name[..])
+                    let hash = get_order_hash(keyspaces.hash_name(name));
+                    (Item::new(*score, hash, if is_descending { EntryId::MAX } else { 0 }), &name[..])
                 });
                 let range = PageRange { minimum_score: score, is_descending, previous_row };
-                self.build_standings_page((keyspace, index), &range, cap, (cursor.is_some(), count))
+                self.build_standings_page((keyspace, index), &range, (cursor.is_some(), count))
             }
         }
     }
@@ -188,7 +185,6 @@ impl<'a> Evaluation<'a> {
         &mut self,
         (keyspace, index): (&Keyspace, &ScoreIndex),
         range: &PageRange<'_>,
-        cap: i64,
         (has_cursor, count): (bool, Option<u32>),
     ) -> Result<Answer, CommandError> {
         self.check_reply_size()?;
@@ -199,7 +195,7 @@ impl<'a> Evaluation<'a> {
                 return ControlFlow::Break(());
             }
             page_bytes += name.len() + ELEMENT_BYTES;
-            members.push((name.to_vec(), score.min(cap)));
+            members.push((name.to_vec(), score));
             ControlFlow::Continue(())
         });
         self.reply_bytes += page_bytes;

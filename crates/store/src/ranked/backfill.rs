@@ -98,7 +98,8 @@ impl Store {
     pub(crate) fn create_score_index(&mut self, keyspace_index: usize) {
         let keyspace = &mut self.keyspaces[keyspace_index];
         let backfill = Backfill { cursor: (keyspace.table.get_key_count() > 0).then_some(0), ..Backfill::default() };
-        keyspace.scores = Some(Box::new(ScoreIndex { backfill, ..ScoreIndex::default() }));
+        let cap = keyspace.definition.progress_cap.expect("ranked requires progress_cap");
+        keyspace.scores = Some(Box::new(ScoreIndex::new(cap as i64, backfill)));
         self.maintenance.ranked_keyspaces.push(keyspace_index);
     }
 

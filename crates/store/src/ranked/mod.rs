@@ -5,17 +5,20 @@
 //! table entries, so in a ranked keyspace every key keeps its entry, and the table is never compacted.
 
 mod backfill;
+mod capped;
 mod memory_limit;
 mod segment;
 mod tree;
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::sync::MutexGuard;
 
 use latchdb_lattice::{DeferredIndex, LatticeType};
 use latchdb_schema::{SealState, Trigger};
 
 use self::backfill::Backfill;
+use self::capped::CappedItems;
 pub use self::memory_limit::RANKED_MEMORY_FULL;
 use self::tree::ItemChange;
 pub use self::tree::{Item, ScoreTree};
@@ -28,18 +31,55 @@ use crate::table::{Candidate, Entry, EntryId, HashedName};
 /// About the memory of an element of `ScoreIndex::held_scores`.
 const HELD_SCORE_BYTES: usize = 24;
 
-#[derive(Default)]
 pub struct ScoreIndex {
     tree: DeferredIndex<ScoreTree>,
     item_count: usize,
+    capped_items: CappedItems,
     held_scores: BTreeMap<EntryId, i64>,
     backfill: Backfill,
 }
 
 impl ScoreIndex {
+    fn new(cap: i64, backfill: Backfill) -> ScoreIndex {
+        let (tree, held_scores) = Default::default();
+        ScoreIndex { tree, item_count: 0, capped_items: CappedItems::new(cap), held_scores, backfill }
+    }
+
     /// Drop the result before the next call.
     pub fn get_tree(&self) -> MutexGuard<'_, ScoreTree> {
         self.tree.lock_index()
+    }
+
+    /// Does what `ScoreTree::visit_items` does, as if each score were clamped to `progress_cap`.
+    pub fn visit_clamped_items(
+        &self,
+        start: Item,
+        is_descending: bool,
+        mut visit: impl FnMut(Item) -> ControlFlow<()>,
+    ) {
+        let (cap, mut flow) = (self.capped_items.get_cap(), ControlFlow::Continue(()));
+        let mut record_flow = |item| {
+            flow = visit(item);
+            flow
+        };
+        if is_descending {
+            self.capped_items.get_tree().visit_items(start, true, &mut record_flow);
+            if flow.is_continue() {
+                self.get_tree().visit_items(start.min(Item::new(cap - 1, u16::MAX, EntryId::MAX)), true, visit);
+            }
+        } else {
+            let visit_below_cap =
+                |item: Item| if item.get_score() < cap { record_flow(item) } else { ControlFlow::Break(()) };
+            self.get_tree().visit_items(start, false, visit_below_cap);
+            if flow.is_continue() {
+                self.capped_items.get_tree().visit_items(start, false, visit);
+            }
+        }
+    }
+
+    /// Frees one segment, and returns whether there was one. The index may only be dropped afterwards.
+    pub fn release_segment(&self) -> bool {
+        self.get_tree().release_segment() || self.capped_items.get_tree().release_segment()
     }
 
     /// `old_item` must be in the tree, and `item` must not.
@@ -48,10 +88,12 @@ impl ScoreIndex {
         self.item_count = self.item_count + usize::from(item.is_some()) - usize::from(old_item.is_some());
         old_item.inspect(|&item| self.tree.push_change(ItemChange::new(item, false)));
         item.inspect(|&item| self.tree.push_change(ItemChange::new(item, true)));
+        self.capped_items.replace_item(old_item, item);
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        ScoreTree::estimate_memory_bytes(self.item_count) + self.held_scores.len() * HELD_SCORE_BYTES
+        ScoreTree::estimate_memory_bytes(self.item_count + self.capped_items.get_item_count())
+            + self.held_scores.len() * HELD_SCORE_BYTES
     }
 }
 
@@ -92,7 +134,7 @@ impl Keyspace {
     }
 
     /// Returns the score of `key` in the index, if it has one.
-    pub fn find_indexed_score(&self, key: HashedName<'_>) -> Option<i64> {
+    fn find_indexed_score(&self, key: HashedName<'_>) -> Option<i64> {
         self.read_indexed_score(&self.build_target(key)).0.map(|(_, score)| score)
     }
 

@@ -32,6 +32,10 @@ impl Item {
         (self.0 >> SCORE_SHIFT) as i64 ^ i64::MIN
     }
 
+    pub fn with_score(self, score: i64) -> Item {
+        Item::new(score, self.get_sort_key() as u16, self.get_id())
+    }
+
     pub fn get_id(self) -> EntryId {
         self.0 as EntryId
     }

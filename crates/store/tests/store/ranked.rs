@@ -202,6 +202,47 @@ fn pages_of_equal_scores_have_each_key_once_although_entries_differ_between_repl
 }
 
 #[test]
+fn pages_have_each_key_above_the_cap_once_although_the_last_key_of_each_page_rises() {
+    for is_descending in [false, true] {
+        let (mut replica, mut names, mut cursor) = (create_replica(0, true), Vec::new(), Box::<str>::from("0"));
+        let create_score = |index: i64| create_update(format!("maxima:p{index:02}"), Operation::Max(CAP - 4 + index));
+        replica.commit_updates(&Vec::from_iter((0..20).map(create_score)), 10);
+        for page_index in 0..7 {
+            let query = RankedQuery::Reached { score: 0, is_descending, cursor: Some(&cursor), count: Some(3) };
+            let Ok(Answer::Reached { members, next_cursor }) = query_standings(&mut replica, "maxima", query) else {
+                panic!("expected page {page_index}");
+            };
+            if let Some((name, CAP)) = members.last() {
+                let key = format!("maxima:{}", str::from_utf8(name).unwrap());
+                replica.commit_update(&key, Operation::Max(1000 + page_index), 11 + page_index as u64);
+            }
+            names.extend(members.into_iter().map(|(name, _)| String::from_utf8(name).unwrap()));
+            cursor = next_cursor.unwrap();
+            if &*cursor == "0" {
+                break;
+            }
+        }
+        names.sort();
+        let expected = Vec::from_iter((0..20).map(|index| format!("p{index:02}")));
+        assert_eq!((names, &*cursor), (expected, "0"), "is_descending: {is_descending}");
+    }
+}
+
+#[test]
+fn pages_have_each_key_above_the_cap_once_although_exact_scores_differ_between_replicas() {
+    let mut replicas = [(0, 100), (1, -1)].map(|(region, step)| {
+        let mut replica = create_replica(region, true);
+        let create_score = |index: i64| create_update(format!("maxima:p{index}"), Operation::Max(100 + step * index));
+        replica.commit_updates(&Vec::from_iter((0..20).map(create_score)), 10);
+        replica
+    });
+    for is_descending in [false, true] {
+        let rows = read_rows(&mut replicas.each_mut(), "maxima", CAP, is_descending);
+        assert_eq!((rows.len(), BTreeSet::from_iter(&rows).len()), (20, 20));
+    }
+}
+
+#[test]
 fn standings_wait_for_the_load_of_a_tally_whose_new_event_may_repeat_a_cold_one() {
     let (mut origin, mut reader) = (create_replica(0, true), create_replica(1, true));
     reader.enable_eviction(Arc::new(MemoryFileSystem::new(0)), 0, 0);
