@@ -42,8 +42,21 @@ Three replicas on eight idle cores had 200,000 rounds of 2.3 KB under a limit of
 **The target of 200 MB/s is met only on a store that is mostly cold.** The keys in memory are still paced at 70 MB/s, to protect the engine. The rest is one request at a time, whose
 Base64 and JSON take about 1 ms a megabyte at each end. S3 was tested only against a mock, for correctness.
 
+## Verification of the earlier parts
+
+A backup checked only the sizes of the earlier parts. After one flipped bit, every later backup reported success and could not be restored, in a directory and in S3.
+
+| Option | Outcome |
+|---|---|
+| Comparing ETags or modification times | Not built. They detect a replaced file, but not a flipped bit. |
+| Verifying some parts in each run | Not built. A backup could still succeed and be unrestorable. |
+| Reading every part with the code of a restore (**chosen**) | A part that is damaged, or cannot be downloaded, is named, and the backup is full. |
+
+Each backup therefore reads the whole chain once, before its snapshot begins, and the replica does no extra work. On S3, that is one `GET` for each of up to 399 parts,
+their bytes as egress, and room for the largest in `TMPDIR`. The times in the table above exclude it, and it was not measured on a large chain.
+`--no-verify` saves that read. It is off because the backup may then be unrestorable, and suits storage that verifies its own checksums.
+
 ## What remains
 
 - A restore reads every part twice, and from S3 it needs room for all of them in `TMPDIR`.
-- The next backup checks the sizes of the earlier parts, but not their checksums.
 - A failed command can leave a part that no manifest names.

@@ -15,8 +15,9 @@ limit of ranked keys. The checker is a model that wrote none of them. Every find
 | A ranked statistic made a replica refuse every result, with 40% of its memory free. | All ranked keyspaces had one limit. | Statistics stop at 54%. `ranked_keys_spare_other_keyspaces` |
 | After `backup s3://bucket/daily`, MinIO listed nothing under `daily/`. Later backups and restores failed. | The missing slash wrote an object at the key of the prefix. The mock has no such conflict. | That command is refused. `backup_chain_restores_or_names_damage` |
 
-Three finds remain as [known issues](../docs/known-issues.md). `backup` continues a chain whose first part has a flipped bit. The rules of other shards can exhaust the reserve.
-A page of standings can skip keys above the cap. The last two come from reading alone.
+Two more were fixed later: `backup` [continued a chain](incremental-backups.md#verification-of-the-earlier-parts) whose first part had a flipped bit, and
+a page of standings [skipped keys above the cap](ranked-keyspaces.md#pages-above-the-cap). One find, from reading alone, remains a [known issue](../docs/known-issues.md):
+the rules of other shards can exhaust the reserve.
 
 ## Random schedules
 

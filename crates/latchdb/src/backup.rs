@@ -32,6 +32,11 @@ pub struct Arguments {
     /// In a directory, write a backup that needs none of the earlier ones.
     #[arg(long)]
     full: bool,
+    /// In a directory, check only the sizes of the earlier parts instead of reading them. If one is damaged, the backup
+    /// succeeds but cannot be restored.
+    // It saves one read of the chain, so use it only if the storage verifies its own checksums. See `journal/incremental-backups.md`.
+    #[arg(long)]
+    no_verify: bool,
     #[command(flatten)]
     completeness: CompletenessArguments,
 }
@@ -89,11 +94,17 @@ fn read_base_manifest(
     directory: &BackupDirectory,
     number: u64,
     sizes: &BTreeMap<String, u64>,
+    should_verify_parts: bool,
 ) -> anyhow::Result<Option<BackupManifest>> {
     let name = BackupManifest::format_name(number);
     let problem = match BackupManifest::read_file(&directory.fetch_file(&name)?) {
         Ok(Some(manifest)) => match manifest.check_parts(|name| sizes.get(name).copied()) {
-            Ok(()) => return Ok((manifest.part_sizes.len() < MAX_PART_COUNT).then_some(manifest)),
+            Ok(()) if manifest.part_sizes.len() >= MAX_PART_COUNT => return Ok(None),
+            Ok(()) if !should_verify_parts => return Ok(Some(manifest)),
+            Ok(()) => match manifest.part_sizes.keys().try_for_each(|name| directory.verify_part(name)) {
+                Ok(()) => return Ok(Some(manifest)),
+                Err(error) => format!("{error:#}"),
+            },
             Err(problem) => problem,
         },
         Ok(None) => "it is not a manifest".to_owned(),
@@ -109,7 +120,8 @@ fn extend_chain(arguments: &Arguments, directory: &BackupDirectory) -> anyhow::R
     directory.create_if_absent()?;
     let mut sizes = directory.list_files()?;
     let last_number = BackupManifest::find_last_number(sizes.keys());
-    let base = last_number.filter(|_| !arguments.full).map(|number| read_base_manifest(directory, number, &sizes));
+    let base_number = last_number.filter(|_| !arguments.full);
+    let base = base_number.map(|number| read_base_manifest(directory, number, &sizes, !arguments.no_verify));
     let mut chains = base.transpose()?.flatten().map(|manifest| manifest.chains).unwrap_or_default();
     chains.retain(|index, _| shards.list_selected().contains(index));
     let number = last_number.unwrap_or(0) + 1;

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use latchdb_server::BackupManifest;
+use latchdb_server::{Backup, BackupManifest};
 use tempfile::TempDir;
 
 use crate::output_file::OutputFile;
@@ -108,6 +108,17 @@ impl BackupDirectory {
             manifest.part_sizes.keys().try_for_each(|name| self.fetch_file(name).map(drop))?;
         }
         Ok(path)
+    }
+
+    /// Reads the whole part `name`, and checks its checksums. The local copy of an S3 object is deleted afterwards.
+    pub fn verify_part(&self, name: &str) -> anyhow::Result<()> {
+        let result =
+            self.fetch_file(name).and_then(|path| Backup::verify_part(&path, name).map_err(anyhow::Error::msg));
+        if let BackupDirectory::S3 { .. } = self {
+            // The file is absent if `fetch_file` could not create it.
+            _ = std::fs::remove_file(self.get_local_path(name));
+        }
+        result
     }
 
     pub fn find_last_backup(&self) -> anyhow::Result<String> {

@@ -1,10 +1,12 @@
 """A later backup in a directory or under an S3 prefix has only what is new, and a restore needs its whole chain.
 
 Steps: write 200,000 keys, and take a backup. Twice change a few keys, and take a backup at another replica. In S3, also omit the final slash.
-Then restore with the first part missing, with one flipped bit in the second, and from a part alone. Finally restore the second and the third backup.
+Then restore with the first part missing, with one flipped bit in the second, and from a part alone.
+Flip a bit in the first part, and take a backup with `--no-verify` and one without. Restore the last backup, repair the bit, and restore the second and the third.
 Promise: O15.
 Expected: a later part has under 5% of the size of the first. Each faulty restore names the part, and creates nothing. The others
 have exactly the updates before their backup. The backup without the slash is refused.
+The last backup names the damaged part, and is restored although that part stays damaged.
 
 Tags: loss, no_control
 """
@@ -43,6 +45,11 @@ def check_chain(cluster: Cluster, location: str, server: S3Server | None) -> Ver
         else:
             path.unlink() if data is None else path.write_bytes(data)
 
+    def flip_bit(name: str, offset: int) -> None:
+        data = bytearray(files[name])
+        data[offset] ^= 1
+        replace_file(name, bytes(data))
+
     cluster.start_regions("eu")
     load_updates(
         cluster.get_address("eu-1"), (encode_tally(b"wins:%d" % index, b"match-0") for index in range(200_000))
@@ -63,16 +70,22 @@ def check_chain(cluster: Cluster, location: str, server: S3Server | None) -> Ver
     replace_file(parts[0], None)
     require_refusal(cluster, location, f'"{parts[0]}" is missing')
     replace_file(parts[0], files[parts[0]])
-    data = files[parts[1]]
-    replace_file(parts[1], data[:-20] + bytes([data[-20] ^ 1]) + data[-19:])
+    flip_bit(parts[1], -20)
     require_refusal(cluster, location, f'"{parts[1]}" is damaged')
-    replace_file(parts[1], data)
+    replace_file(parts[1], files[parts[1]])
     require_refusal(cluster, location + parts[2], "one part of a backup")
-    for argument, number in [(location + "00000002.backup", 2), (location, 3)]:
+    flip_bit(parts[0], sizes[0] // 2)
+    is_written, output = cluster.try_latchdb("backup", location, "--no-verify", at="eu-1")
+    require_equal(is_written and "is damaged" not in output, True, f"a backup that reads no earlier part: {output}")
+    is_written, output = cluster.try_latchdb("backup", location, at="eu-1")
+    if not (is_written and f'"{parts[0]}" is damaged' in output and "needs no earlier backup" in output):
+        return Verdict(False, f"expected a full backup that names the damaged part {parts[0]}: {output}")
+    for argument, number in [(location, 3), (location + "00000002.backup", 2), (location + "00000003.backup", 3)]:
         start_restored_cluster(cluster, argument, "--regions", "eu")
         queries = [("PROGRESS", key) for key in ("wins:7", "wins:199999", "shots:ada")]
         replies = [cluster.execute_command("eu-1", *query) for query in queries]
         require_equal(replies, [1 + number, 1, 10 * number], f"totals from {argument}")
+        replace_file(parts[0], files[parts[0]])
     return Verdict(True, f"the parts in {location} have {sizes} bytes")
 
 

@@ -128,13 +128,22 @@ impl Backup {
         result.map_err(|error| ServerError::from_file(path, error))
     }
 
+    /// Checks the part `name` of a chain, which is at `path`, as a restore does.
+    pub fn verify_part(path: &Path, name: &str) -> Result<(), String> {
+        Backup::open_part(path, name).map(drop)
+    }
+
+    fn open_part(path: &Path, name: &str) -> Result<Backup, String> {
+        Backup::read_file(path, Some(name)).map_err(|error| format!("part {name:?} is damaged: {error}"))
+    }
+
     fn read_chain(manifest_path: &Path, manifest: &BackupManifest) -> Result<Backup, Box<dyn Error>> {
         manifest.check_parts(|name| Some(manifest_path.with_file_name(name).metadata().ok()?.len()))?;
         let (mut parts, mut problems) = (BTreeMap::new(), Vec::new());
         for name in manifest.part_sizes.keys() {
-            match Backup::read_file(&manifest_path.with_file_name(name), Some(name)) {
+            match Backup::open_part(&manifest_path.with_file_name(name), name) {
                 Ok(part) => _ = parts.insert(name, part),
-                Err(error) => problems.push(format!("part {name:?} is damaged: {error}")),
+                Err(problem) => problems.push(problem),
             }
         }
         let mut backup =
