@@ -194,3 +194,24 @@ A third tester (a model) made these, and the verdicts are model-labelled. Each n
 | `pending_events_at_memory_limit_drain` | `fd9cf991` made the refusal optional, so a run could miss the drain at the limit: weaker. `7825b324` bounds the memory of such a run, which is right but forces no refusal. | A second cluster cannot create cold files. It must refuse results, drain with nothing on disk, and accept results once it can evict. |
 | `urgent_keyspace_that_has_not_filled_the_memory_gets_a_bounded_reserve` | Up to 123%, because one allocation of a table was 12.5% of its limit | The limit is 32 MiB instead of 8, and the bound is 115% again. It keeps the later check of each accepted win. It moved to `memory_reserve.rs`. |
 | `ranked_keys_spare_other_keyspaces` | It demanded that a ranked statistic makes the replica refuse results. | That is now a fault. A sealable ranked keyspace causes the refusal instead, under a limit of 32 MiB. Nobody else has reviewed this. |
+
+## Changes after `7825b324`
+
+A tester (a model) that wrote none of these changes compared them by reading, and the verdicts are model-labelled. The files that are not listed only gained tests, or follow new signatures.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `ranked_keys_spare_other_keyspaces` | As strict, with one expectation reversed | A ranked statistic must no longer refuse a result, as the manual says. Every other assertion remains, behind a sealable keyspace. Neither form checks the percentages. It held in nine runs on busy cores. |
+| The checker's hidden race winners | Less strict, because the old check was wrong | A finisher counts as a possible winner only if it may precede a group without backfill, and no other group must deliver it. With `first` such keys, the checker requires no event of that race. No test covered the second condition, so `counts_no_finisher_among_the_winners_that_another_group_must_receive` now does. |
+| `rolling_upgrade_keeps_answers` | As strict | The setup waits until each replica reaches the home region, in a keyspace of its own. That precedes the load, and no assertion or exemption changed. |
+| `target_is_protected_until_its_rules_finish_and_again_after_a_rerun` | **Weaker, and repaired** | It lost two refused moves when rules became movable. Both destinations are still invalid, so the assertions are back. |
+| `source_of_empty_replica_exceeds_cgroup_limit` | As strict for a state delta, but **it no longer runs the default** | It disables the copy of files, and no script bounds the memory of the source of such a copy. With a threshold of 0, one run peaked at 165 of 256 MiB. It did not assert that files were copied. |
+| `mixed_finishers_leave_command_order` | Stricter on the order | It no longer requires exactly 120 attempts in the last request of each interface. That checked the setup: a request with a retry and no pause must now have the exact order. |
+| `streams_are_replaced_within_10_s_after_a_split` | Replaced | Its successor reproduces the cause, and has a mutation. It does not cover a split. |
+| `pending_events_at_memory_limit_drain`, `abandoned_group_exhausts_memory`, `backup_chain_restores_or_names_damage` | Stricter | The old conditions and timeouts remain, and each gained a case. |
+| `urgent_keyspace_that_has_not_filled_the_memory_gets_a_bounded_reserve` | Stricter | The bound on each accepted win is the same, and the reserve must end below 115% instead of at up to 123%. |
+| The simulator's seal after a retirement | Stricter | It excuses a subset of the earlier attempts. The block that `list_events` lost was a duplicate. |
+| The simulator's seeds with a chain of backups | As strict | Their range had other schedules before, but no test or mutation pinned one of them. `check_backup_chain` skips a backup that fails, and its test requires that some comparison ran. |
+| `backup_chains.rs`, the mutation `unclamped_standings`, the corruption test of `score_index.rs` | As strict | The code moved or was renamed, with the same bounds and edits. |
+| `congestion.rs` | As strict | The simulated sender now uses the product's pacer. No bound changed. |
+| `expected_failures.txt`, `tests/faults/run` | Stricter, and as strict | Two more scripts must hold. The runner only repeats the output of a failure. |

@@ -194,6 +194,9 @@ fn rule_on_an_existing_keyspace_requires_backfill() {
 fn target_is_protected_until_its_rules_finish_and_again_after_a_rerun() {
     let mut schema = Schema::parse(SEASON, &[]).unwrap();
     assert!(schema.check_no_rule_writes("wins").is_err() && schema.plan_retirement("wins").is_err());
+    for name in ["results", "wins"] {
+        assert!(schema.plan_move(name, "copy", "keyspaces.copy = { type = 'tally', sealable = true }", &[]).is_err());
+    }
     schema.apply_change(&SchemaChange::FinishRules { keyspace: "wins".into() }).unwrap();
     assert!(schema.find_keyspace(b"wins").unwrap().is_derived_seal_due() && schema.plan_retirement("wins").is_ok());
     let get_group_index =

@@ -26,6 +26,10 @@ seal_after = "1s"
 type = "tally"
 triggers.race = { at_least = 1, first = 2, groups = ["payer"] }
 
+[keyspaces.sprints]
+type = "tally"
+triggers.sprint = { at_least = 1, first = 1, groups = ["payer", "auditor"] }
+
 [keyspaces.shots]
 type = "counter"
 sealable = true

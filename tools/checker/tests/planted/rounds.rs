@@ -123,3 +123,16 @@ fn counts_a_finisher_that_no_group_receives_among_the_winners() {
     add_race_page(&add_race_page(&history, &[("laps:a", 2)]), &[]).assert_passes(Check::FeedsAreComplete);
     add_race_page(&history, &[]).assert_violates(Check::FeedsAreComplete);
 }
+
+#[test]
+fn counts_no_finisher_among_the_winners_that_another_group_must_receive() {
+    let history = History::default().add_acknowledged("sprints:old", build_tally("1"));
+    let (trigger, group, (_, invoke_us, complete_us)) = ("sprint".into(), "payer".into(), history.get_next_position());
+    let addition =
+        GroupAddition { trigger, group, has_backfill: false, invoke_us, complete_us, outcome: Outcome::Acknowledged };
+    let history = history.add_event(Event::GroupAddition(addition)).add_acknowledged("sprints:a", build_tally("1"));
+    // No page shows that `sprints:old` has won, although `auditor` would have to receive it.
+    let request =
+        Request::Feed { trigger: "sprint".into(), group: "payer".into(), shard_index: 0, shard_count: 1, scan_id: 1 };
+    history.begin_final_reads().add_query(request, Answer::Feed(Vec::new())).assert_violates(Check::FeedsAreComplete);
+}
