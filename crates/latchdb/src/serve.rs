@@ -54,6 +54,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let options = ServeOptions { allow_insecure: arguments.allow_insecure, trace, ..ServeOptions::default() };
     crate::allocator::configure_for_replica(options.expected_repair_bytes.clone())?;
     let signals = Signals::install_handlers()?;
+    restore_process_name();
     let log = LogQueue::start()?;
     install_logger(arguments.log_format, log.clone());
     install_panic_hook(log.clone());
@@ -82,10 +83,19 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
 /// Runs this executable again with the same arguments. The process ID stays, so a supervisor notices no exit.
 fn replace_process() -> std::io::Error {
+    // After a package upgrade, the path of this executable no longer exists, but the link in `/proc` still opens it.
+    let path = std::env::current_exe().ok().filter(|path| path.exists()).unwrap_or_else(|| "/proc/self/exe".into());
     let mut arguments = std::env::args_os();
-    match std::env::current_exe() {
-        Ok(path) => Command::new(path).arg0(arguments.next().unwrap_or_default()).args(arguments).exec(),
-        Err(error) => error,
+    Command::new(path).arg0(arguments.next().unwrap_or_default()).args(arguments).exec()
+}
+
+/// The kernel calls a process `exe` after it executes `/proc/self/exe`, so `pgrep` and monitors would not find it.
+fn restore_process_name() {
+    let program = PathBuf::from(std::env::args_os().next().unwrap_or_default());
+    if let Some(name) = program.file_name()
+        && std::fs::read("/proc/self/comm").is_ok_and(|current_name| current_name == b"exe\n")
+    {
+        let _ = std::fs::write("/proc/self/comm", name.as_encoded_bytes());
     }
 }
 

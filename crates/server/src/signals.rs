@@ -1,13 +1,18 @@
 //! The signal handlers of a replica process.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
-use crate::ServerError;
+use crate::{NextStep, ServerError};
 
 /// Until the replica has loaded, SIGTERM and SIGINT exit the process with status 0, and SIGHUP stays pending.
 pub struct Signals {
     termination: TerminationSignals,
+    restart: RestartSignals,
     hangup: Signal,
     /// Runs the task that exits, since the thread that starts the replica blocks on files.
     startup_runtime: Runtime,
@@ -29,15 +34,40 @@ impl Signals {
                 // Exiting is safe at any time.
                 std::process::exit(0)
             });
-            Ok(Signals { termination: TerminationSignals::new()?, hangup, startup_runtime })
+            let (termination, restart) = (TerminationSignals::new()?, RestartSignals::new()?);
+            Ok(Signals { termination, restart, hangup, startup_runtime })
         };
         install().map_err(ServerError::wrap_system("install the signal handlers"))
     }
 
     /// Returns the termination signals and SIGHUP, which the caller handles from now on. Earlier ones are still pending.
-    pub(crate) fn finish_startup(self) -> (TerminationSignals, Signal) {
+    pub(crate) fn finish_startup(self) -> (TerminationSignals, RestartSignals, Signal) {
         self.startup_runtime.shutdown_background();
-        (self.termination, self.hangup)
+        (self.termination, self.restart, self.hangup)
+    }
+}
+
+/// Handles SIGTERM and SIGINT during a restart, when no task awaits them, and `exec` would discard their notification.
+pub(crate) struct RestartSignals {
+    is_termination_requested: Arc<AtomicBool>,
+    is_restarting: Arc<AtomicBool>,
+}
+
+impl RestartSignals {
+    fn new() -> std::io::Result<RestartSignals> {
+        let signals = RestartSignals { is_termination_requested: Arc::default(), is_restarting: Arc::default() };
+        // The handler and `begin_restart` each set one flag before they read the other, so one of them sees both.
+        for signal in [SIGTERM, SIGINT] {
+            signal_hook::flag::register(signal, signals.is_termination_requested.clone())?;
+            signal_hook::flag::register_conditional_shutdown(signal, 0, signals.is_restarting.clone())?;
+        }
+        Ok(signals)
+    }
+
+    /// Returns `NextStep::Exit` if SIGTERM or SIGINT has arrived. A later one exits the process with status 0.
+    pub fn begin_restart(&self) -> NextStep {
+        self.is_restarting.store(true, Ordering::SeqCst);
+        if self.is_termination_requested.load(Ordering::SeqCst) { NextStep::Exit } else { NextStep::Restart }
     }
 }
 
