@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use latchdb_disk::{ColdError, FileIdentity, MAX_STAGED_APPEND_BYTES, StagingArea};
-use latchdb_replication::{MILLISECOND, Micros, SECOND};
+use latchdb_replication::{MILLISECOND, Micros};
 use latchdb_store::{ColdLane, Jobs, Task};
 
 use super::{FileMessage, PIECE_BYTES};
@@ -15,8 +15,6 @@ const WINDOW_BYTES: u64 = MAX_STAGED_APPEND_BYTES;
 pub(super) const MAX_RATE: u64 = 500;
 /// Requests may be this far ahead of `MAX_RATE`, which is more than the interval of the timers.
 const MAX_BURST_DURATION: Micros = 20 * MILLISECOND;
-/// After this long without a piece, the missing ones are requested again.
-const RETRY_INTERVAL: Micros = SECOND;
 
 pub(super) struct Download {
     pub identity: FileIdentity,
@@ -28,7 +26,7 @@ pub(super) struct Download {
     pieces: BTreeMap<u64, Bytes>,
     request_offset: u64,
     next_request_at: Micros,
-    retry_at: Micros,
+    requested_at: Micros,
 }
 
 impl Download {
@@ -42,7 +40,7 @@ impl Download {
             pieces: BTreeMap::new(),
             request_offset: offset,
             next_request_at: 0,
-            retry_at: Micros::MAX,
+            requested_at: 0,
         }
     }
 
@@ -63,19 +61,20 @@ impl Download {
     }
 
     /// Ignores a piece that is repeated, or was not requested.
-    pub fn add_piece(&mut self, now: Micros, offset: u64, bytes: Bytes) {
+    pub fn add_piece(&mut self, offset: u64, bytes: Bytes) {
         if (self.get_unwritten_offset()..self.request_offset).contains(&offset)
             && offset.is_multiple_of(PIECE_BYTES)
             && bytes.len() as u64 == self.get_piece_length(offset)
         {
             self.pieces.insert(offset, bytes);
-            self.retry_at = now + RETRY_INTERVAL;
         }
     }
 
-    pub fn plan_requests(&mut self, now: Micros) -> Vec<FileMessage> {
+    /// Requests the missing pieces again after `retry_interval` without a request or a reply. `replied_at` must count duplicate
+    /// pieces too: the missing ones are queued behind them, and a retry would add further duplicates.
+    pub fn plan_requests(&mut self, now: Micros, replied_at: Micros, retry_interval: Micros) -> Vec<FileMessage> {
         let mut offsets = Vec::new();
-        if now >= self.retry_at {
+        if now >= self.requested_at.max(replied_at) + retry_interval {
             let requested = (self.get_unwritten_offset()..self.request_offset).step_by(PIECE_BYTES as usize);
             offsets.extend(requested.filter(|offset| !self.pieces.contains_key(offset)));
         }
@@ -87,7 +86,7 @@ impl Download {
             self.next_request_at = self.next_request_at.max(now) + PIECE_BYTES / MAX_RATE;
         }
         if !offsets.is_empty() {
-            self.retry_at = now + RETRY_INTERVAL;
+            self.requested_at = now;
         }
         let build_request = |offset| FileMessage::RequestPiece {
             identity: self.identity,
@@ -116,5 +115,26 @@ impl Download {
             self.write = Some((jobs.spawn_job(ColdLane::Repair, append_pieces), end));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use latchdb_replication::SECOND;
+
+    use super::*;
+
+    #[test]
+    fn missing_piece_is_requested_again_only_after_the_replies_have_stopped() {
+        let mut download = Download::new(FileIdentity::Checkpoint { salt: 1 }, 0, 2 * PIECE_BYTES);
+        assert_eq!(download.plan_requests(0, 0, SECOND).len(), 2);
+        // Only duplicates of the first piece arrive, one every half second.
+        for replied_at in (1..=10).map(|index| index * SECOND / 2) {
+            download.add_piece(0, vec![0; PIECE_BYTES as usize].into());
+            assert!(download.plan_requests(replied_at + SECOND / 4, replied_at, SECOND).is_empty());
+        }
+        let requests = download.plan_requests(6 * SECOND, 5 * SECOND, SECOND);
+        assert!(matches!(requests[..], [FileMessage::RequestPiece { offset: PIECE_BYTES, .. }]), "{requests:?}");
+        assert!(download.plan_requests(7 * SECOND - 1, 5 * SECOND, SECOND).is_empty());
     }
 }

@@ -16,8 +16,13 @@ use crate::state::ReplicatedState;
 use crate::wire::PeerMessage;
 
 const LISTING_INTERVAL: Micros = 500 * MILLISECOND;
-/// A silent source is awaited for as long as its staged files would take to copy again, within these bounds.
-const SILENCE_TIMEOUTS: std::ops::RangeInclusive<Micros> = 3 * SECOND..=600 * SECOND;
+/// After this long without a reply, the missing pieces are requested again.
+const LOCAL_RETRY_INTERVAL: Micros = SECOND;
+/// Spanning members copy between regions, where one piece takes 4 s at 1 Mbit/s.
+const SPANNING_RETRY_INTERVAL: Micros = 5 * SECOND;
+/// A silent source is awaited for as long as its staged files would take to copy again, but for at least this many retry intervals.
+const MIN_SILENT_INTERVAL_COUNT: u64 = 3;
+const MAX_SILENCE_TIMEOUT: Micros = 600 * SECOND;
 /// A transfer fails once this many listings, over this long, have not had fewer missing bytes than all earlier ones. The
 /// source then replaces its files faster than they arrive, cannot read one, or stays behind this replica.
 const MAX_STALLED_LISTING_COUNT: u32 = 16;
@@ -66,6 +71,7 @@ pub(super) struct Transfer {
     missing_bytes: u64,
     /// When the source last replied, or this replica last had no reply to wait for.
     heard_at: Micros,
+    replied_at: Micros,
     next_listing_at: Micros,
     next_log_at: Micros,
 }
@@ -76,6 +82,10 @@ fn is_listing_dominating(state: &ReplicatedState, listing: &Listing) -> bool {
     let regions = state.get_table().find_dominating_regions(streams);
     let regions = regions.intersection(state.get_replicator().find_dominating_regions(streams));
     state.get_membership().list_regions().all(|region| regions.contains(region))
+}
+
+fn get_retry_interval(state: &ReplicatedState) -> Micros {
+    if state.get_membership().is_spanning(state.get_id()) { SPANNING_RETRY_INTERVAL } else { LOCAL_RETRY_INTERVAL }
 }
 
 impl Transfer {
@@ -95,6 +105,7 @@ impl Transfer {
             listed_bytes: 0,
             missing_bytes: 0,
             heard_at: now,
+            replied_at: now,
             next_listing_at: now,
             next_log_at: now + PROGRESS_LOG_INTERVAL,
         }
@@ -105,14 +116,14 @@ impl Transfer {
     }
 
     pub fn handle_reply(&mut self, state: &ReplicatedState, jobs: &Jobs, reply: FileMessage) {
-        self.heard_at = state.get_time();
+        (self.heard_at, self.replied_at) = (state.get_time(), state.get_time());
         match (reply, &mut self.phase) {
             (FileMessage::Listing(listing), Phase::Listing) if listing.position.is_valid(state.get_membership()) => {
                 self.begin_preparation(state, jobs, listing)
             }
             (FileMessage::Piece { identity, offset, bytes }, Phase::Downloading(_, downloads)) => {
                 match (downloads.front_mut().filter(|download| download.identity == identity), bytes) {
-                    (Some(download), Some(bytes)) => download.add_piece(state.get_time(), offset, bytes),
+                    (Some(download), Some(bytes)) => download.add_piece(offset, bytes),
                     (Some(_), None) => self.is_listing_obsolete = true,
                     (None, _) => {}
                 }
@@ -185,8 +196,11 @@ impl Transfer {
             }
             self.missing_bytes -= earlier_bytes - download.count_missing_bytes();
             if download.count_missing_bytes() > 0 {
-                let requests =
-                    if self.is_listing_obsolete { Vec::new() } else { download.plan_requests(state.get_time()) };
+                let requests = if self.is_listing_obsolete {
+                    Vec::new()
+                } else {
+                    download.plan_requests(state.get_time(), self.replied_at, get_retry_interval(state))
+                };
                 if download.is_writing() || !self.is_listing_obsolete {
                     self.phase = Phase::Downloading(listing, downloads);
                 }
@@ -266,7 +280,7 @@ impl Transfer {
             return None;
         }
         let copy_duration = self.listed_bytes.saturating_sub(self.missing_bytes) / MAX_RATE;
-        let timeout = copy_duration.clamp(*SILENCE_TIMEOUTS.start(), *SILENCE_TIMEOUTS.end());
+        let timeout = copy_duration.clamp(MIN_SILENT_INTERVAL_COUNT * get_retry_interval(state), MAX_SILENCE_TIMEOUT);
         let is_silent =
             state.get_time() >= self.heard_at + timeout || !state.get_membership().is_member(self.get_source());
         self.failure_reason.or(is_silent.then_some("it does not reply"))
