@@ -35,6 +35,26 @@ Small tests rarely reach the new mechanisms, so most runs used a temporary build
 | `promise_check` with lower thresholds, through RESP and the Rust library, and in all but one run the Python library | Two regions of seven during the upgrade from 0.5.0; one and two shards across restores, with failing syncs; spanning members with disturbed datagrams; two regions of 13; lost disks with cold keys and partitions; a restore with TLS, spanning members and changes of members; two shards with learners under a flood | 749 replaced backlogs, 244 confirmed copy checks, 79 file copies, 26 congestion marks |
 | `power_load.py` and `aged_keys.py` with lower thresholds | Learners with eviction and deltas; the upgrade with wiped disks; wiped disks with eviction | 49 power cuts in `power_load.py` |
 
+## File copies on real processes
+
+These runs used the unchanged rules, with a low `file_copy_threshold_bytes`.
+
+| Symptom | Cause and fix | Test |
+|---|---|---|
+| A SIGTERM just before the restart was lost, and the replica kept running. | No task awaited it any more, and `exec` discarded its notification. From the decision to restart on, the handler itself exits. | `restart_after_file_copy` |
+| The replica exited with status 1 instead of restarting, after its executable was replaced. | The path of a deleted executable does not exist. It now falls back to `/proc/self/exe`, which keeps the running release, and restores its process name. | The same |
+| On links of 3 Mbit/s, an empty spanning member abandoned two copies, and served after 39.7 s. With a state delta alone it took 8 to 16 s. | Spanning members copy between regions, where a piece took longer than the retry interval of 1 s, and the source counted as silent after 3 s. They now wait 5 s and 15 s. The copy of 7 MB then completed, after 31.1 s. | None: only those runs |
+| By reading, one retry could cause further ones without end. A pause of 1.6 s at 20 Mbit/s did not show it. | Duplicate pieces did not postpone the retry of those that were queued behind them. Every reply now does. | `missing_piece_is_requested_again_only_after_the_replies_have_stopped` |
+
+| What held | Result |
+|---|---|
+| `promise_check` with lost disks under sessions and feed consumers: with TLS, with two shards, and with spanning members | No violation, with 3, 8 and 6 copies |
+| The source is killed, frozen, stopped or restarted during a copy of 40 MB; the receiver gets SIGHUP or SIGTERM | It served within 5 s of a fault of the source, and all digests were equal. |
+| Empty replicas of either release beside one of 0.5.0, and after all were upgraded | Only state deltas before the activation. After it, each of the three in turn copied the cold files of 0.5.0. |
+
+The receiver that got SIGTERM exited only after its shutdown timeout of 10 s. Probably it waited for the `Close` of its previous stream, which it cannot apply during a copy. That is left open.
+No run copied a checkpoint that 0.5.0 had written, because the source wrote a new one first. None copied more than 45 MB.
+
 ## By reading only
 
 - Every reader of a payload splits it first, so none mistakes a number block or a congestion mark for a record. Neither is written before wire version 8 is active, so a downgrade before that meets none.
@@ -47,4 +67,3 @@ Small tests rarely reach the new mechanisms, so most runs used a temporary build
 
 - A downgrade with real processes, and narrow links or the Rust library's faster replica beyond the runs above.
 - The schedules of CI still reach no copy check or immediate answer, and pack only in clusters of 12 or more.
-- A `SIGTERM` between the commit of a file copy and its `exec` would be lost, by reading. The supervisor's timeout then ends the process.
