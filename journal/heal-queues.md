@@ -68,3 +68,7 @@ and 524, 254 and 410 without. Its delta had only 5 MB, which fits the socket buf
 ## The local heal of 100 s
 
 It took [3.5 s, and later 4.8 s](heals-under-cubic.md#a-long-cut), with a build that had no link-time optimization. With that optimization, one run each, `7825b324` had installed after 3.5 s, and `6c130f90` after 6.4 s. So there is no regression.
+
+## A reverted change
+
+Preferring a source that serves no other region was never measured, and it kept the test of the mutation `adoption_of_incomplete_region` from reaching its case. It is reverted. The run on 200 machines had it.

@@ -121,12 +121,10 @@ fn select_fittest(host: &impl Host, mut replicas: Vec<ReplicaId>) -> Vec<Replica
 }
 
 /// Returns the one of `candidates` that should serve another region in place of `addressee`, which the requesters there
-/// have chosen without knowing its speed. The peers can predict the result. An addressee outside `candidates` may serve a third
-/// region, so it is the last choice.
+/// have chosen without knowing its speed. The peers can predict the result.
 pub(crate) fn select_delegate(host: &impl Host, addressee: ReplicaId, candidates: &[ReplicaId]) -> ReplicaId {
     let members = host.get_local_members().iter().copied().filter(|member| candidates.contains(member));
-    let first = Some(addressee).filter(|addressee| candidates.contains(addressee));
-    select_fittest(host, first.into_iter().chain(members).chain([addressee]).collect())[0]
+    select_fittest(host, [addressee].into_iter().chain(members).collect())[0]
 }
 
 /// Returns the first few of `candidates` that are healthy, and as fit as `source`. A region that serves `receiver_count`
