@@ -78,11 +78,12 @@ class ProcessInfo(NamedTuple):
 
 
 def iter_processes() -> Iterator[ProcessInfo]:
-    for path in Path("/proc").glob("[0-9]*/stat"):
+    # `Path.glob` raises `ProcessLookupError` for a process that exits meanwhile.
+    for name in filter(str.isdigit, os.listdir("/proc")):
         with suppress(OSError, IndexError):
-            fields = path.read_bytes().rpartition(b")")[2].split()
+            fields = Path("/proc", name, "stat").read_bytes().rpartition(b")")[2].split()
             resident_mib = int(fields[21]) * os.sysconf("SC_PAGE_SIZE") / 2**20
-            yield ProcessInfo(int(path.parent.name), int(fields[1]), resident_mib)
+            yield ProcessInfo(int(name), int(fields[1]), resident_mib)
 
 
 def sum_memory_by_child(processes: Iterable[ProcessInfo], root_pid: int) -> dict[int, float]:
