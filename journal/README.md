@@ -1116,6 +1116,8 @@ A file in this directory records one design decision: the problem, each option w
 - [Scheduling on two cores](thread-scheduling.md)
 - [Fewer bytes at full size](full-size-fewer-bytes.md)
 - [Tracing a heal on many machines](full-size-heal-trace.md)
+- [Bursts and spanning members on many machines](full-size-bursts-and-spanning.md)
+- [Early outputs, heals and bursts at full size](full-size-early-outputs.md)
 - [Release 0.5.0 with real packets](real-packets.md)
 - [The stage trace](stage-trace.md)
 - [The path of a frame](frame-path.md)

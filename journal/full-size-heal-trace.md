@@ -12,3 +12,7 @@ Every replica applies every update, so 70 machines have the load for each machin
 The first trace left a third question: does a smaller window for repair within a region keep acknowledgements fast? One machine has no queue between its replicas, so a second cluster of 70 compares the windows.
 
 That cluster was overloaded even between the cuts, with a build without link-time optimization on older processors. A third one compares the fixes that followed from both traces.
+
+## The answer
+
+[The causes, the variants and their measurements](heal-queues.md) have their own entry, and [so has the result on 200 machines](full-size-early-outputs.md#cuts-of-one-region).
