@@ -48,12 +48,12 @@ The first run of the new build. The limits are [as counted before](full-size-0.5
 | At the relay, which includes its sync | 4.7 | 6.6 | 5.8 |
 | From the relay to the reader | 7.0 | 41 | 63 |
 | The reader's queues and turn | 3.1 | 105 | 1,337 |
-| Everything else | 16 | 34 | 29 |
+| Everything else | 16 | 34 | 30 |
 
 The median machine computes for 1.17 cores, of which the engine has 0.52 and the whole process 0.73.
 
 **Why the last were last.** Readers have 96% of the slowest prizes, and origins none; they had half before. Five machines have 71%, and each lost 44 to 54% of its CPU time to its host.
-The worst, with 45%, was a hub: its engine ran for 36% of the time and waited for a core for 52%, and the joins need 52%. The others include three relays. So the rule for stalling members did not take these roles away.
+The worst, with 45%, was a hub: its engine ran for 36% of the time and waited for a core for 52%, whereas the median engine runs for 52%. The others include three relays. So the rule for stalling members did not take these roles away.
 
 ## Cuts of one region
 

@@ -27,7 +27,7 @@ No function has over 4% of a phase. The last machine lost 70% of a core to its h
 | **Origins blocked results.** One that was behind announced the watermark of the fastest, and then accepted no sealable update until it had reached that. Later requests of the connection waited too. | Origins were `not_admitted` for 2 to 3 s, in the seconds with a median acknowledgement under 160 ms and a p99 of 1 to 2 s. 52 of the refusals said so. | Until 4 s after the first origin is current, each announces its own global watermark, and mirrors close no stream for that. |
 | **Commits waited in interface queues.** Each member sends to most of its region, and every connection has its own window. | On 200 machines, the *median* acknowledgement in the cut region took 1 to 1.5 s while the bytes moved, and 60 ms during the installation. | With over two destinations in a site, two connections write at once, with buffers of 128 KiB. A large region has 3 MiB of fetches in flight instead of 12. |
 | **The rules for one slow member fired at many.** | `lagging`, `backlogged` and `stalling` during the drain | For 10 s after the first origin is current, an impairment takes no replica out, stalls are not sampled, no origin is added, and no urgent update is shed for its queue time. |
-| **A source had two scans, or none.** | The addressee of one region was a secondary source of another. Elsewhere a source's own shard expired before it could start, which cost 3 s. | The addressee is the last choice, and an own shard starts with the snapshot. Neither was measured. |
+| **A source had two scans, or none.** | The addressee of one region was a secondary source of another. Elsewhere a source's own shard expired before it could start, which cost 3 s. | An own shard starts with the snapshot, which was not measured. The other change is [reverted](#a-reverted-change). |
 
 **The costs.** Seals wait up to 4 s for the slowest origin, and no longer only for the first. A replica that fails during a heal stays routable up to 10 s longer.
 A repair on a link that is really full probes it twice more before it yields for 5 s.
