@@ -215,3 +215,8 @@ A tester (a model) that wrote none of these changes compared them by reading, an
 | `backup_chains.rs`, the mutation `unclamped_standings`, the corruption test of `score_index.rs` | As strict | The code moved or was renamed, with the same bounds and edits. |
 | `congestion.rs` | As strict | The simulated sender now uses the product's pacer. No bound changed. |
 | `expected_failures.txt`, `tests/faults/run` | Stricter, and as strict | Two more scripts must hold. The runner only repeats the output of a failure. |
+
+## The model of stored appeal windows
+
+Stored marks made `deadlines/own_clock_is_wrong` and `peer_clock_is_wrong` exceed 30 GB without finishing, so the marks had never been checked. Those two scenarios have their earlier 181,634 states again.
+Two new ones check marks with two clocks and one mark in each process, in 1.4 million states each. A mark with a third clock is not checked. Nobody has reviewed this change independently.

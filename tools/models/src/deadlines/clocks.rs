@@ -57,6 +57,8 @@ enum Action {
 struct Clocks {
     variant: Variant,
     wrong_clock: usize,
+    /// Marks multiply the states, so their scenarios read only two clocks, and take one mark in each process.
+    stores_marks: bool,
 }
 
 impl Clocks {
@@ -105,11 +107,18 @@ impl Model for Clocks {
         let mut transitions = vec![
             (Action::AdvanceTime, State { time: MAX_TIME.min(state.time + 1), ..state.clone() }),
             (Action::FillRound, State { filled_at: state.filled_at.or(Some(state.time)), ..state.clone() }),
-            (Action::BeginMark, State { marks: [state.marks[0].or(Some(new_mark)), state.marks[1]], ..state.clone() }),
-            (Action::StoreMark, State { marks: [None, state.marks[0]], ..state.clone() }),
             (Action::Restart, self.restart_origin(state)),
         ];
-        for clock in 0..CLOCK_COUNT {
+        match state.marks {
+            [None, None] if self.stores_marks => {
+                transitions.push((Action::BeginMark, State { marks: [Some(new_mark), None], ..state.clone() }));
+            }
+            [Some(mark), _] => {
+                transitions.push((Action::StoreMark, State { marks: [None, Some(mark)], ..state.clone() }))
+            }
+            _ => {}
+        }
+        for clock in 0..CLOCK_COUNT - usize::from(self.stores_marks) {
             let times = if clock == self.wrong_clock { 0..=MAX_TIME + SEAL_AFTER } else { state.time..=state.time };
             transitions
                 .extend(times.map(|time| (Action::ReadClock { clock, time }, self.read_clock(state, clock, time))));
@@ -133,8 +142,18 @@ impl Model for Clocks {
 }
 
 pub fn list_scenarios() -> Vec<Scenario> {
-    let safe = [("own_clock_is_wrong", 0), ("peer_clock_is_wrong", 1)].map(|(name, wrong_clock)| {
-        Scenario::expect_safety(name, Clocks { variant: Variant::Correct, wrong_clock }, Search::Exhaustive)
+    let safe = [
+        ("own_clock_is_wrong", 0, false),
+        ("peer_clock_is_wrong", 1, false),
+        ("own_clock_is_wrong_with_marks", 0, true),
+        ("peer_clock_is_wrong_with_marks", 1, true),
+    ]
+    .map(|(name, wrong_clock, stores_marks)| {
+        Scenario::expect_safety(
+            name,
+            Clocks { variant: Variant::Correct, wrong_clock, stores_marks },
+            Search::Exhaustive,
+        )
     });
     let mutants = [
         (Variant::OwnClockDecides, 0),
@@ -142,7 +161,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
         (Variant::EarlierPollStartsWindow, 0),
         (Variant::MarkCoversLaterRound, 0),
     ];
-    let mutants =
-        mutants.map(|(variant, wrong_clock)| Scenario::expect_violation(variant, Clocks { variant, wrong_clock }));
+    let mutants = mutants.map(|(variant, wrong_clock)| {
+        let stores_marks = variant == Variant::MarkCoversLaterRound;
+        Scenario::expect_violation(variant, Clocks { variant, wrong_clock, stores_marks })
+    });
     safe.into_iter().chain(mutants).collect()
 }
